@@ -67,10 +67,10 @@ func writeArray[T any](out *bufio.Writer, before, field string, items []T, appen
 }
 
 // WriteText writes a line for each thing drawn: what it is, its number and its
-// value, with tabs between.
+// value, with tabs between. Names are written by [AppendCell].
 func (r Result) WriteText(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 1<<16)
-	name := func(b []byte, name string) []byte { return append(b, name...) }
+	name := AppendCell
 	writeLines(out, "winner", r.Winners, name)
 	writeLines(out, "alternate", r.Alternates, name)
 	writeLines(out, "sample", r.Sample, name)
@@ -85,6 +85,15 @@ func (r Result) WriteText(w io.Writer) error {
 		return name(append(b, "\tv\t"...), m[1])
 	})
 	return out.Flush()
+}
+
+// AppendCell adds a name to a line with tabs. One that a spreadsheet would run as a formula, or take the quotes off,
+// gets a space before it. No name begins with a space of its own.
+func AppendCell(b []byte, name string) []byte {
+	if name != "" && strings.IndexByte(`=+@-"`, name[0]) >= 0 {
+		b = append(b, ' ')
+	}
+	return append(b, name...)
 }
 
 func writeLines[T any](out *bufio.Writer, kind string, items []T, appendItem func([]byte, T) []byte) {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/draw/importer"
 )
 
@@ -84,10 +85,18 @@ func (t *terminal) answer(r *importer.Result) (answers []importer.Answers, err e
 	return answers, nil
 }
 
-func (t *terminal) confirm() error {
-	fmt.Fprintln(t.out, "\nOnce a plan is registered, its list cannot be mended.")
-	if chosen, err := t.choose("Was the list read rightly? Type yes or no: ", "yes", "no"); err != nil || chosen != 0 {
-		return errDeclined
+// confirm gives no answers if the list is right, and else one that leaves out its first or its last row.
+func (t *terminal) confirm(r *importer.Result, game draw.Rules) ([]importer.Answers, error) {
+	describeImport(t.out, r, game)
+	first, last := r.Ends()
+	fmt.Fprintf(t.out, "\nOnce a plan is registered, its list cannot be mended. A header can look like a name.\n"+
+		"  first  leaves out row %d, %q\n  last   leaves out row %d, %q\n", first.Row, first.Name, last.Row, last.Name)
+	prompt := fmt.Sprintf("Are both entrants, and %d in all? Type yes or no, or first or last: ", len(r.Entrants))
+	chosen, err := t.choose(prompt, "first", "last", "yes", "no")
+	if err != nil || chosen == 3 {
+		return nil, errDeclined
+	} else if chosen == 2 {
+		return nil, nil
 	}
-	return nil
+	return []importer.Answers{{Drop: []int{[]int{first.Row, last.Row}[chosen]}}}, nil
 }

@@ -106,6 +106,9 @@ func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) 
 			"closes": id.Closes().Format(beacon.TimeLayout), "organiser": claim.Organiser, "plan_hash": claim.Plan,
 			"rules": claim.Rules, "count": claim.Count, "weight": claim.Weight,
 			"round": stamp.Round, "due": c.Due(stamp.Round).Format(beacon.TimeLayout)})
+		if isLate(c.Chain(), stamp) {
+			origin.values["late"] = true
+		}
 		if round != nil {
 			origin.values["outcome"] = claim.Outcome(round.Randomness, most)
 		}
@@ -116,6 +119,7 @@ func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) 
 	fmt.Fprintf(w, "organiser %v\nplan      %v\n", claim.Organiser, claim.Plan)
 	describeRules(w, claim.Rules, claim.Count, claim.Weight)
 	describeRound(w, c.Chain(), stamp.Round)
+	describeLate(w, c.Chain(), stamp)
 	fmt.Fprintf(w, "chain     %v\n%v\n%s\n", c.Chain().Hash(), origin, readersRule)
 	if round == nil {
 		return failure

@@ -93,7 +93,7 @@ func (f *importFlags) run(ctx context.Context, stdout, stderr io.Writer) error {
 	if f.asJSON {
 		terminal = nil
 	}
-	r, err := f.list.imported(source, f.game, terminal)
+	r, err := f.list.imported(source, f.game, terminal, false)
 	if err != nil {
 		return err
 	}
@@ -133,18 +133,25 @@ func (f *importFlags) plain(r *importer.Result) []byte {
 }
 
 // imported imports a file again and again, for as long as it has doubts and there is a terminal to answer them.
-func (f *listFlags) imported(source importer.Source, game draw.Rules, asked *terminal) (*importer.Result, error) {
+// If the list will be final, the organiser must then confirm it too.
+func (f *listFlags) imported(
+	source importer.Source, game draw.Rules, asked *terminal, isFinal bool,
+) (*importer.Result, error) {
 	answers, err := f.answered()
 	for err == nil {
 		var r *importer.Result
 		r, err = importer.Import(source, answers, game)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", f.path, err)
-		} else if len(r.Doubts) == 0 || asked == nil {
+		} else if (len(r.Doubts) == 0 && !isFinal) || asked == nil {
 			return r, nil
 		}
 		var more []importer.Answers
-		more, err = asked.answer(r)
+		if len(r.Doubts) > 0 {
+			more, err = asked.answer(r)
+		} else {
+			more, err = asked.confirm(r, game)
+		}
 		if err == nil && len(more) == 0 {
 			return r, nil
 		}
@@ -212,6 +219,12 @@ func describeReading(w io.Writer, r *importer.Result) {
 			fmt.Fprintf(&text, "left out  row %d, %.80q: %s\n", row.Row, row.Text, row.Why)
 		}
 	}
+	for _, row := range r.Kept {
+		fmt.Fprintf(&text, "counts    row %d, %.80q, though %s\n", row.Row, row.Text, row.Why)
+	}
+	if len(r.Hidden) > 0 && len(r.Doubts) == 0 {
+		fmt.Fprintf(&text, "hidden    a spreadsheet does not show all that counts: %s\n", strings.Join(r.Hidden, ", "))
+	}
 	fmt.Fprint(w, text.String())
 }
 
@@ -265,8 +278,10 @@ func (f *commitFlags) acceptList(ctx context.Context, stderr io.Writer) (list *d
 	if f.yes || f.dryRun {
 		terminal = nil
 	}
+	// An unregistered plan is not final until its hash is published.
+	isFinal := terminal != nil && !f.unregistered
 	read := readAhead(source)
-	r, err := f.list.imported(source, f.rules, terminal)
+	r, err := f.list.imported(source, f.rules, terminal, isFinal)
 	if errors.Is(err, importer.ErrTooLarge) && f.given("format") {
 		answers, _ := f.list.answered() // the import has checked them
 		return readList(io.MultiReader(bytes.NewReader(source.Data), file), f.list.path, asItIs(answers))
@@ -275,13 +290,12 @@ func (f *commitFlags) acceptList(ctx context.Context, stderr io.Writer) (list *d
 	} else if err != nil {
 		return nil, err
 	}
-	describeImport(stderr, r, f.rules)
+	if !isFinal { // or else it has been shown
+		describeImport(stderr, r, f.rules)
+	}
 	if len(r.Doubts) > 0 {
 		return nil, refuseDoubts(stderr, f.list.path, r.Doubts)
 	}
 	list, f.plain, err = listOf(source, read, r)
-	if err == nil && terminal != nil && !f.unregistered { // for that, nothing is final until the hash is published
-		err = terminal.confirm()
-	}
 	return list, err
 }

@@ -50,6 +50,7 @@ or as your file holds more than the plan binds.`,
 			} else if wantsJSON(cmd) {
 				value := receiptValues(r)
 				value["valid"], value["list_checked"] = true, list != nil
+				maps.Copy(value, f.remarks(r))
 				maps.Copy(value, originOf(r.Chain, r.Round).values)
 				return printResult(cmd, value, "")
 			}
@@ -127,6 +128,30 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 	return r, list, nil
 }
 
+// remarks has all that the text says beside "valid", for a program.
+func (f *drawVerifyFlags) remarks(r *draw.Receipt) object {
+	value := object{}
+	if isLate(r.Chain, r.Stamp) {
+		value["late"] = true
+	}
+	if read := f.reading; read != nil {
+		value["imported"] = object{"reading": read.Reading, "description": read.Description,
+			"left_out": read.LeftOut, "kept": read.Kept, "hidden": read.Hidden}
+	}
+	return value
+}
+
+// isLate reports whether a plan reached the chain only after its closing time.
+func isLate(chain *beacon.Chain, stamp *beacon.Stamp) bool {
+	return stamp != nil && closedBefore(chain, stamp, 0, 0)
+}
+
+func describeLate(w io.Writer, chain *beacon.Chain, stamp *beacon.Stamp) {
+	if isLate(chain, stamp) {
+		fmt.Fprintln(w, "late      the plan reached the chain after its closing time, so nothing shows that its ID is older")
+	}
+}
+
 func (f *drawVerifyFlags) describeReceipt(w io.Writer, r *draw.Receipt, list *draw.List) {
 	byDraw := f.draw != ""
 	if byDraw {
@@ -137,6 +162,7 @@ func (f *drawVerifyFlags) describeReceipt(w io.Writer, r *draw.Receipt, list *dr
 	describePlan(w, r.Plan)
 	if r.Stamp != nil {
 		describeRound(w, r.Chain, r.Round.Number)
+		describeLate(w, r.Chain, r.Stamp)
 	}
 	fmt.Fprint(w, originOf(r.Chain, r.Round))
 	if r.Extra > 0 {

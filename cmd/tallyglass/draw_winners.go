@@ -84,7 +84,11 @@ func (f *winnersFlags) run(cmd *cobra.Command, path string) error {
 	}
 	classes := sortBets(lotto, list, r.Result, isListed)
 	if f.asJSON {
-		return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{"result": r.Result, "classes": classes})
+		value := f.remarks(r)
+		value["result"], value["classes"] = r.Result, classes
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(value)
+	} else if f.reading != nil {
+		describeReading(cmd.ErrOrStderr(), f.reading)
 	}
 	return printClasses(cmd.OutOrStdout(), r.Result, classes)
 }
@@ -165,7 +169,7 @@ func printClasses(w io.Writer, result draw.Result, classes []*prizeClass) error 
 	}
 	for _, c := range classes {
 		for _, bet := range c.Listed {
-			fmt.Fprintf(out, "bet\t%s\t%s\n", c.Name, bet.Bet)
+			fmt.Fprintf(out, "bet\t%s\t%s\n", c.Name, draw.AppendCell(nil, bet.Bet))
 		}
 	}
 	return cmp.Or(err, out.Flush())

@@ -22,7 +22,8 @@ func (r *reading) betsIn(rows []row) []Entry {
 		if unfit == nil && isFormula(name) {
 			unfit = errors.New("begins as a spreadsheet's formula does")
 		}
-		if r.drops(w) || (unfit != nil && !r.admits(w, "name", "the bet "+unfit.Error(), "")) {
+		if r.drops(w) || r.lacksValue(w, upTo(len(w.cells))) ||
+			(unfit != nil && !r.admits(w, "name", "the bet "+unfit.Error(), "")) {
 			continue
 		}
 		line := keysOf(name, false)[0]

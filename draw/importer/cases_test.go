@@ -22,7 +22,8 @@ func encoded(label, text string) string {
 	return must(must(htmlindex.Get(label)).NewEncoder().String(text))
 }
 
-// workbook takes each sheet's name and then its rows, as XML. It has two shared strings. Style 1 is bold, and 2 and 3 are dates.
+// workbook takes each sheet's name and then its rows, as XML. It has two shared strings. Style 1 is bold, 2, 3 and 5 are dates,
+// 4 has a unit, 6 and 7 are codes, and 8 is a time.
 func workbook(sheets ...string) string {
 	const office = "http://schemas.openxmlformats.org/officeDocument/2006/relationships"
 	const main = ` xmlns="http://schemas.openxmlformats.org/spreadsheetml/2006/main"`
@@ -48,8 +49,10 @@ func workbook(sheets ...string) string {
 	relations("xl/_rels/workbook.xml.rels", parts)
 	add("xl/workbook.xml", "<workbook"+main+` xmlns:r="`+office+`"><sheets>`+names+"</sheets></workbook>")
 	add("xl/sharedStrings.xml", "<sst"+main+"><si><t>Zoë &amp; Co</t></si><si><r><t>Bo </t></r><r><t>Wu</t></r></si></sst>")
-	add("xl/styles.xml", "<styleSheet"+main+`><numFmts><numFmt numFmtId="164" formatCode="dd\.mm"/><numFmt numFmtId="165" formatCode="[Red]0&quot; sold&quot;"/></numFmts>`+
-		`<fonts><font><b val="0"/></font><font><b/></font></fonts><cellXfs><xf numFmtId="165"/><xf fontId="1"/><xf numFmtId="14"/><xf numFmtId="164"/></cellXfs></styleSheet>`)
+	add("xl/styles.xml", "<styleSheet"+main+`><numFmts><numFmt numFmtId="164" formatCode="dd\.mm"/><numFmt numFmtId="165" formatCode="[Red]0&quot; sold&quot;"/>`+
+		`<numFmt numFmtId="166" formatCode="&quot;A-&quot;000"/><numFmt numFmtId="167" formatCode="00\-00"/></numFmts>`+
+		`<fonts><font><b val="0"/></font><font><b/></font></fonts><cellXfs><xf/><xf fontId="1"/><xf numFmtId="14"/><xf numFmtId="164"/>`+
+		`<xf numFmtId="165"/><xf numFmtId="56"/><xf numFmtId="166"/><xf numFmtId="167"/><xf numFmtId="46"/></cellXfs></styleSheet>`)
 	archive.Close()
 	return file.String()
 }
@@ -109,6 +112,12 @@ func eachCase(add func(name, file, want string, choices ...any)) {
 	addNames(add)
 	addGames(add)
 	addWorkbooks(add)
+	addEnds(add)
+	addRivals(add)
+	addUnseen(add)
+	addShown(add)
+	addWriters(add)
+	addGenerated(add)
 }
 
 type adder = func(name, file, want string, choices ...any)
@@ -165,7 +174,7 @@ func addHeaders(add adder) {
 	add("a title that is not there.csv", "name,weight\nAnn,1\n", "! 0 columns have the title", Answers{Tickets: "Lose"})
 	add("a title above the header.csv", "Entrants,\n\nname,weight\nAnn,1\nBo,3\n", annAndBo+" | title 1, header 3")
 	add("an entrant above the header.csv", "Cy,2\nname,weight\nAnn,1\nBo,3\n", "? title 1")
-	add("a title above one column.csv", "Club draw\nName\nAnn\nBo\n", "? title 1")
+	add("a title above one column.csv", "Club draw\nName\nAnn\nBo\n", "? title 1, end 4")
 	add("two files joined.csv", "name,weight\nAnn,1\nName,Weight\nBo,3\n", annAndBo+" | header 1, header 3")
 	add("first and last names.csv", "First name,Last name,Town\nAnn,Lee,Oslo\n", "Ann Lee 1 | header 1")
 	add("a name and a surname.csv", "Name,Surname\nAnn,Lee\nBo,Wu\n", "? names")
@@ -209,7 +218,7 @@ func addAmounts(add adder) {
 	for _, form := range []string{"$%d.00", "%d,50 €", "%d kr", "CHF %d", "%d tickets"} {
 		sum := map[bool]int{true: 181, false: 180}[strings.Contains(form, ",50")] // three halves more
 		add("amounts as "+form+".csv", fmt.Sprintf("Name;Paid\nAnn;"+form+"\nBo;"+form+"\nCy;"+form+"\nAll;"+form, 50, 20, 110, sum),
-			"? sum 5")
+			"? "+map[bool]string{true: "tickets, "}[strings.HasPrefix(form, "%d ")]+"sum 5")
 	}
 	add("a balance.csv", "Name,Paid\nAnn,50\nBo,(20)\nCy,-5\nDi,40\nSaldo,65\n", "? sum 6", Answers{Tickets: None})
 	add("tickets in the lines.txt", "Ann: 5\nBo: 2\nCy: 10\nAlle: 17\n", "? sum 4")

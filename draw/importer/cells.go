@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/language"
@@ -127,6 +128,9 @@ func numberIn(cell, decimal string) float64 {
 		number, _ := strconv.ParseFloat(cell, 64) // too many digits give infinity
 		return number
 	}
+	if start, _ := utf8.DecodeRuneInString(cell); !isDigit(asciiDigit(start)) {
+		return math.NaN()
+	}
 	cell = strings.Map(asciiDigit, cell)
 	read := func(decimal string) float64 {
 		parts := numbers[decimal].FindStringSubmatch(cell)
@@ -158,7 +162,9 @@ func amountIn(cell, decimal string) float64 {
 	return numberIn(cell, decimal)
 }
 
-func isAmount(cell string) bool { return !math.IsNaN(amountIn(cell, "")) }
+func isAmount(cell string) bool {
+	return hasFigures(cell) && !isAddress(cell) && !math.IsNaN(amountIn(cell, ""))
+}
 func isNumber(cell string) bool { return !math.IsNaN(numberIn(cell, "")) }
 
 // isAmbiguous reports whether a number such as 2.000 may as well be 2, in a file with this separator.

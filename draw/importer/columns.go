@@ -12,7 +12,7 @@ import (
 	"tallyglass.example/tallyglass/draw"
 )
 
-// A known title settles a question, and any other leaves it open.
+// A known title settles a question only while no other reading is as likely.
 var (
 	nameTitle = regexp.MustCompile(`^((full|user|customer|team|player)?names?|(entrant|participant|player|team)s?|` +
 		`nom|nombre|nome|naam|teilnehmer|имя|氏名|名前|姓名)$`)
@@ -33,7 +33,7 @@ func isTitle(cell string) bool {
 
 const (
 	nearTop    = 20   // how far down the titles may be
-	sampled    = 1000 // how many rows show what a column holds
+	sampled    = 1000 // how many rows the former rules look at
 	maxColumns = 1000
 )
 
@@ -42,7 +42,10 @@ type columns struct {
 	header        row // its number is 0 if there is none
 	titles        []string
 	body          []row
-	samples       [][]string
+	cells         [][]string // of each column, below the header and with text
+	numeric       []bool
+	hidden        map[int]bool
+	unit          string // of the tickets
 	names         []int
 	tickets, seed int   // or −1
 	amounts       []int // the columns in which a row of sums would show
@@ -75,18 +78,31 @@ func (r *reading) headerOf(rows []row, isTable bool) (row, error) {
 		}
 		return known*maxColumns + w.filled()
 	}
-	if best := slices.MaxFunc(top, func(a, b row) int { return score(a) - score(b) }); score(best) > 0 {
-		return best, nil
-	} else if !isTable && widest == 1 {
+	w := slices.MaxFunc(top, func(a, b row) int { return score(a) - score(b) })
+	isOfTitle := func(cell string) bool { return !isKnown(cell) && occasion.MatchString(cell) }
+	mayBeTitle := !r.former && count(w.cells, isKnown) == 1 && given == nil && slices.ContainsFunc(w.cells, isOfTitle)
+	switch {
+	case score(w) > 0 && !mayBeTitle:
+		return w, nil
+	case !isTable && widest == 1:
 		return row{}, nil
+	case score(w) == 0:
+		w = top[slices.IndexFunc(top, func(w row) bool { return 2*w.filled() > widest })]
 	}
-	w := top[slices.IndexFunc(top, func(w row) bool { return 2*w.filled() > widest })]
-	r.ask("header", fmt.Sprintf("%v: it may hold the columns' titles, or an entrant", w), []int{w.number},
-		Option{"it holds titles", Answers{Header: &w.number}}, Option{"it is an entrant", Answers{Header: new(0)}})
+	r.askHeader(w, filter(top, func(next row) bool { return next.number > w.number }))
 	if w.hasData() && !slices.ContainsFunc(w.cells, isKnown) {
 		return row{}, nil
 	}
 	return w, nil
+}
+
+func (r *reading) askHeader(w row, below []row) {
+	options := []Option{{"it holds titles", Answers{Header: &w.number}}, {anEntrant, Answers{Header: new(0)}}}
+	if len(below) > 1 && !below[0].hasData() && !r.former {
+		label := fmt.Sprint("the titles are below it, in ", below[0])
+		options = append(options, Option{label, Answers{Header: &below[0].number}})
+	}
+	r.ask("header", fmt.Sprintf("%v: it may hold the columns' titles, or an entrant", w), []int{w.number}, options...)
 }
 
 func (r *reading) columnsOf(rows []row, isTable bool) (*columns, error) {
@@ -94,20 +110,18 @@ func (r *reading) columnsOf(rows []row, isTable bool) (*columns, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &columns{header: header, body: rows}
+	c := &columns{header: header, body: rows, hidden: r.hiddenColumns}
 	if at := slices.IndexFunc(rows, func(w row) bool { return w.number == header.number }); at == 0 {
 		c.body = rows[1:]
 	} else if at > 0 {
 		c.body = slices.Concat(rows[:at], rows[at+1:])
 	}
-	sample := filter(first(sampled, c.body), func(w row) bool { return w.number > header.number })
-	width := slices.Max(append(each(sample, func(w row) int { return len(w.cells) }), len(header.cells)))
-	if width > maxColumns {
-		return nil, errors.New("the table has more than 1,000 columns")
+	judged := c.body
+	if r.former {
+		judged = first(sampled, judged)
 	}
-	for i := range width {
-		c.titles = append(c.titles, cmp.Or(header.cell(i), fmt.Sprint("column ", i+1)))
-		c.samples = append(c.samples, filter(each(sample, func(w row) string { return w.cell(i) }), isFilled))
+	if err := c.gather(judged[count(judged, func(w row) bool { return w.number < header.number }):]); err != nil {
+		return nil, err
 	}
 	var places []int
 	for _, text := range append([]string{cmp.Or(r.Tickets, None), cmp.Or(r.Seed, None)}, r.Names...) {
@@ -132,6 +146,31 @@ func (r *reading) columnsOf(rows []row, isTable bool) (*columns, error) {
 	r.Reading.Header, r.Reading.Names = &header.number, each(c.names, answerFor)
 	r.Reading.Tickets, r.Reading.Seed = answerFor(c.tickets), answerFor(c.seed)
 	return c, nil
+}
+
+// gather sorts the cells of some rows into their columns.
+func (c *columns) gather(rows []row) error {
+	width, sizes := len(c.header.cells), [maxColumns]int{}
+	for _, w := range rows {
+		width = max(width, len(w.cells))
+		for i := range first(maxColumns, w.cells) {
+			sizes[i]++
+		}
+	}
+	if width > maxColumns {
+		return errors.New("the table has more than 1,000 columns")
+	}
+	c.cells = each(sizes[:width], func(size int) []string { return make([]string, 0, size) })
+	for _, w := range rows {
+		for i, cell := range w.cells {
+			if cell != "" {
+				c.cells[i] = append(c.cells[i], cell)
+			}
+		}
+	}
+	c.titles = each(upTo(width), func(i int) string { return cmp.Or(c.header.cell(i), fmt.Sprint("column ", i+1)) })
+	c.numeric = each(c.cells, func(cells []string) bool { return most(cells, isNumber) })
+	return nil
 }
 
 func answerFor(column int) string {
@@ -164,41 +203,14 @@ func (c *columns) titled(known *regexp.Regexp) []int {
 func (c *columns) isFree(i int) bool {
 	return !slices.Contains(c.names, i) && i != c.tickets && i != c.seed
 }
-func (c *columns) isNumeric(i int) bool { return 2*count(c.samples[i], isNumber) > len(c.samples[i]) }
+func (c *columns) isNumeric(i int) bool { return c.numeric[i] }
 
 func (c *columns) label(i int) string {
-	return fmt.Sprintf("%.40q, such as %.40q", c.titles[i], row{cells: c.samples[i]}.cell(0))
-}
-
-func (r *reading) chooseNames(c *columns) []int {
-	used := c.where(func(i int) bool { return len(c.samples[i]) > 0 && c.isFree(i) })
-	words := filter(used, func(i int) bool { return !c.isNumeric(i) })
-	named, parts := c.titled(justName), c.titled(partTitle)
-	if named == nil {
-		named = c.titled(nameTitle)
+	label := fmt.Sprintf("%.40q, such as %.40q", c.titles[i], row{cells: c.cells[i]}.cell(0))
+	if c.hidden[i] {
+		label += whichIsHidden
 	}
-	switch {
-	case len(named) == 1 && len(parts) == 0:
-		return named
-	case len(named) == 0 && len(parts) >= 2:
-		return parts
-	case len(used) <= 1:
-		return append(used, 0)[:1]
-	case len(words) == 1 && !slices.ContainsFunc(c.titled(otherTitle), func(i int) bool { return i != words[0] }):
-		return words
-	}
-	joined := slices.Sorted(slices.Values(slices.Concat(named, parts)))
-	if len(joined) < 2 {
-		joined = first(2, words)
-	}
-	choices := each(used, func(i int) []int { return []int{i} })
-	if len(joined) >= 2 {
-		choices = slices.Insert(choices, 0, joined)
-	}
-	r.ask("names", "which columns make up an entrant's name?", nil, each(choices, func(choice []int) Option {
-		return Option{strings.Join(each(choice, c.label), ", with "), Answers{Names: each(choice, answerFor)}}
-	})...)
-	return choices[0]
+	return label
 }
 
 // askColumn offers some columns, and then none.
@@ -218,44 +230,6 @@ func (r *reading) chooseSeed(c *columns) {
 		r.askColumn(c, "seed", "a column holds seeds, but the draw has none; give it a number of seeds", nil, answer)
 	case seeds > 0 && len(free) > 0:
 		r.askColumn(c, "seed", "does a column hold the seeds? If none does, the first rows are seeded", free, answer)
-	}
-}
-
-// isCode finds numbers that count the rows, or are as long as a telephone's. They are hardly tickets.
-func (c *columns) isCode(column int) bool {
-	cells := c.samples[column]
-	counts := count(upTo(len(cells)), func(k int) bool {
-		return numberIn(cells[k], "") == numberIn(cells[0], "")+float64(k)
-	})
-	isCounter := column < len(c.header.cells) && counterTitle.MatchString(titleOf(c.header.cells[column]))
-	return (isCounter && counts >= 3 && counts == len(cells)) || count(cells, longNumber.MatchString) == len(cells)
-}
-
-func (r *reading) weighs() bool {
-	return r.game.Method == "" || r.game.Method == draw.Winners || r.game.Method == draw.Sample
-}
-
-func (r *reading) chooseTickets(c *columns) {
-	counts := c.where(func(i int) bool {
-		return c.isFree(i) && (ticketsTitle.MatchString(titleOf(c.titles[i])) || (c.isNumeric(i) && !c.isCode(i)))
-	})
-	open := filter(counts, func(i int) bool {
-		return slices.ContainsFunc(c.samples[i], func(cell string) bool { return cell != "1" })
-	})
-	switch known := filter(c.titled(justWeight), c.isFree); {
-	case r.Tickets != "" || !r.weighs():
-	case len(known) == 1:
-		c.tickets = known[0]
-	case len(open) > 0:
-		r.askColumn(c, "tickets", "does a column hold each entrant's number of tickets?", open,
-			func(column string) Answers { return Answers{Tickets: column} })
-	}
-	c.amounts = []int{c.tickets}
-	if c.tickets < 0 {
-		c.amounts = c.where(func(i int) bool {
-			isMoney := c.isFree(i) && !c.isNumeric(i) && 2*count(c.samples[i], isAmount) > len(c.samples[i])
-			return isMoney || slices.Contains(counts, i)
-		})
 	}
 }
 

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	maxTickets = 1<<53 - 1
-	anEntrant  = "it is an entrant"
+	maxTickets   = 1<<53 - 1
+	anEntrant    = "it is an entrant"
+	isJoinedText = "its lines look like rows that a stray quote has joined"
 )
 
 var (
@@ -54,11 +55,15 @@ func (r *reading) entrantsIn(c *columns) ([]Entry, error) {
 }
 
 func (r *reading) askDecimal(c *columns) {
-	i := slices.IndexFunc(c.body, func(w row) bool { return isAmbiguous(w.cell(c.tickets), r.Reading.Separator) })
+	numberOf := func(w row) string {
+		number, _ := cutUnit(w.cell(c.tickets))
+		return number
+	}
+	i := slices.IndexFunc(c.body, func(w row) bool { return isAmbiguous(numberOf(w), r.Reading.Separator) })
 	if i < 0 || r.Decimal != "" {
 		return
 	}
-	number, cell := c.body[i].number, c.body[i].cell(c.tickets)
+	number, cell := c.body[i].number, numberOf(c.body[i])
 	r.ask("decimal", fmt.Sprintf("row %d: %q may have a decimal mark, or a mark of thousands", number, cell),
 		[]int{number}, each([]string{".", ","}, func(decimal string) Option {
 			return Option{fmt.Sprint("it is ", numberIn(cell, decimal)), Answers{Decimal: decimal}}
@@ -68,7 +73,7 @@ func (r *reading) askDecimal(c *columns) {
 func (r *reading) sumRows(rows []row, c *columns) map[int]bool {
 	sums, apart := map[int]bool{}, func(i int) bool { return rows[i].number > rows[i-1].number+1 }
 	search := func(amountOf func(w row) float64) {
-		for i := range findSums(each(rows, amountOf), apart) {
+		for i := range findSums(each(rows, amountOf), apart, r.former) {
 			sums[rows[i].number] = true
 		}
 	}
@@ -76,7 +81,7 @@ func (r *reading) sumRows(rows []row, c *columns) map[int]bool {
 		search(func(w row) float64 {
 			if column != c.tickets {
 				return amountIn(w.cell(column), r.Decimal)
-			} else if tickets := numberIn(w.cell(column), r.Decimal); tickets == math.Floor(tickets) {
+			} else if tickets, _ := r.ticketsIn(c, w); tickets == math.Floor(tickets) {
 				return tickets
 			}
 			return math.NaN() // that row is in doubt anyway
@@ -105,21 +110,31 @@ func (r *reading) candidatesIn(c *columns) []candidate {
 	for _, w := range r.looks.setOff(below, slices.Concat(c.names, c.amounts)) {
 		odd[w.number] = true
 	}
-	candidates := make([]candidate, 0, len(c.body))
-	for _, w := range c.body {
-		e := candidate{w, c.nameOf(w), 1}
-		if c.tickets >= 0 {
-			e.weight = numberIn(w.cell(c.tickets), r.Decimal)
+	if !r.former {
+		hasGone := func(w row) bool { return odd[w.number] || sums[w.number] || r.drop[w.number] || saysTotal(c.nameOf(w)) }
+		for _, w := range c.labels(below, hasGone) {
+			odd[w.number] = true
 		}
-		if r.drops(w) || !r.counts(c, e, sums[w.number], odd[w.number]) {
+	}
+	candidates, used := make([]candidate, 0, len(c.body)), append([]int{c.tickets, c.seed}, c.names...)
+	for _, w := range c.body {
+		e, is := candidate{w, c.nameOf(w), 1}, signs{sum: sums[w.number], odd: odd[w.number]}
+		if c.tickets >= 0 {
+			e.weight, is.ofOtherUnit = r.ticketsIn(c, w)
+		}
+		if r.drops(w) || r.lacksValue(w, used) || !r.counts(c, e, is) {
 			continue
 		} else if math.IsNaN(e.weight) {
 			e.weight = 1
 		}
 		candidates = append(candidates, e)
 	}
+	r.askEnd(c, candidates)
 	return candidates
 }
+
+// signs are what the other rows say of one.
+type signs struct{ sum, odd, ofOtherUnit bool }
 
 func nameFault(name string) error {
 	if name == "" {
@@ -135,7 +150,7 @@ func (c *columns) repeatsHeader(e candidate) bool {
 		titleOf(strings.Join(e.cells, "\n")) == titleOf(strings.Join(c.header.cells, "\n"))
 }
 
-func (r *reading) counts(c *columns, e candidate, isSum, isOdd bool) bool {
+func (r *reading) counts(c *columns, e candidate, is signs) bool {
 	w, hasHeader := e.row, c.header.number > 0
 	switch isAbove, fault := w.number < c.header.number, nameFault(e.name); {
 	case isAbove && w.filled() == 1 && c.header.filled() > 1 && !r.keep[w.number]:
@@ -144,6 +159,8 @@ func (r *reading) counts(c *columns, e candidate, isSum, isOdd bool) bool {
 		return r.leave(w, "header", "it repeats the header")
 	case r.game.Method == draw.Bracket && isBye(e.name) && !r.keep[w.number]:
 		return r.leave(w, "bye", "the draw gives the byes")
+	case e.weight == 0 && r.joined[w.number] && !r.former:
+		return r.admits(w, "cells", isJoinedText, "")
 	case e.weight == 0:
 		return r.leave(w, "zero", "it has no tickets")
 	case fault != nil:
@@ -154,20 +171,22 @@ func (r *reading) counts(c *columns, e candidate, isSum, isOdd bool) bool {
 		return r.admits(w, "weight", fmt.Sprintf("%.40q is no whole number of tickets", w.cell(c.tickets)), "")
 	case r.looks.has(w, c.tickets, date):
 		return r.admits(w, "weight", "it has a date for its tickets", fmt.Sprintf("it has %.0f tickets", e.weight))
+	case is.ofOtherUnit:
+		return r.admits(w, "weight", "its tickets have a unit of their own", fmt.Sprintf("it has %.0f tickets", e.weight))
 	case isAbove:
 		return r.admits(w, "title", "it stands above the header", anEntrant)
 	case r.joined[w.number]:
-		return r.admits(w, "cells", "its lines look like rows that a stray quote has joined", "it is one entrant")
+		return r.admits(w, "cells", isJoinedText, "it is one entrant")
 	case slices.ContainsFunc(c.names, func(i int) bool { return isError(w.cell(i)) }):
 		return r.admits(w, "error", "a spreadsheet's error stands for the name", anEntrant)
-	case isSum || saysTotal(e.name):
+	case is.sum || saysTotal(e.name):
 		return r.admits(w, "sum", "it may be a sum of other rows", anEntrant)
 	case hasHeader && len(w.cells) > len(c.header.cells) && r.Reading.Sheet == "":
 		return r.admits(w, "cells", "it has more cells than the header, as if a name were cut in two", anEntrant)
 	case isBye(e.name) || strings.TrimLeft(e.name, "-=_*.–—`") == "":
 		return r.admits(w, "odd", "it may only fill a place", anEntrant)
 	}
-	return !isOdd || r.admits(w, "odd", "it is unlike the other rows, and may be a title or a footer", anEntrant)
+	return !is.odd || r.admits(w, "odd", "it is unlike the other rows, and may be a title or a footer", anEntrant)
 }
 
 // putSeedsFirst is needed since a bracket seeds the first on its list.

@@ -36,8 +36,11 @@ type Source struct {
 
 // A Result is how a file was read. While it has a doubt, the rest is only supposed, and there is no plain list.
 type Result struct {
-	Doubts   []Doubt   `json:"doubts"`
-	LeftOut  []LeftOut `json:"left_out"`
+	Doubts  []Doubt   `json:"doubts"`
+	LeftOut []LeftOut `json:"left_out"`
+	// Kept has the rows that were in doubt and count, and Hidden says what counts though a workbook does not show it.
+	Kept     []LeftOut `json:"kept"`
+	Hidden   []string  `json:"hidden"`
 	Entrants []Entry   `json:"entrants"`
 	Columns  []string  `json:"columns"` // each one's title, or its number in words
 	// Reading has the answers, with what the file itself settled.
@@ -66,18 +69,25 @@ func (a Answers) check() error {
 // Import reads a file for a game, which may be left empty. For a draw of numbers it is a file of bets.
 // Call it again with more answers until it has no doubts. It fails if no answer can help.
 func Import(source Source, answers Answers, game draw.Rules) (*Result, error) {
+	return importBy(false, source, answers, game)
+}
+
+func importBy(former bool, source Source, answers Answers, game draw.Rules) (*Result, error) {
 	if err := answers.check(); err != nil {
 		return nil, err
 	} else if len(source.Data) > MaxBytes {
 		return nil, fmt.Errorf("%w: it is larger than 128 MiB", ErrTooLarge)
 	}
-	result := &Result{Doubts: []Doubt{}, LeftOut: []LeftOut{}, Entrants: []Entry{}, Columns: []string{}, Layout: plain}
+	result := &Result{
+		Doubts: []Doubt{}, LeftOut: []LeftOut{}, Kept: []LeftOut{}, Hidden: []string{},
+		Entrants: []Entry{}, Columns: []string{}, Layout: plain,
+	}
 	if isOfBets(game) {
 		answers.Separator, result.Layout = None, draw.Layout{Format: draw.Text}
 	}
 	result.Reading = answers
 	r := &reading{
-		Answers: answers, Result: result, game: game,
+		Answers: answers, Result: result, game: game, former: former,
 		keep: setOf(answers.Keep), drop: setOf(answers.Drop), joined: map[int]bool{},
 	}
 	rows, isTable, err := r.rowsIn(source)
@@ -107,13 +117,14 @@ func (r *reading) rowsIn(source Source) (rows []row, isTable bool, err error) {
 
 func (r *reading) read(rows []row, isTable bool) error {
 	for _, number := range slices.Concat(r.Keep, r.Drop) {
-		if _, found := slices.BinarySearchFunc(rows, number, func(w row, n int) int { return w.number - n }); !found {
+		if !hasRow(rows, number) {
 			return fmt.Errorf("row %d is empty, or past the end", number)
 		}
 	}
 	if isOfBets(r.game) {
 		r.Entrants, r.Description = r.betsIn(rows), "a bet on each row"
 		r.bindSource(rows, false)
+		r.noteUnseen(upTo(slices.Max(each(rows, func(w row) int { return len(w.cells) }))))
 		return nil
 	}
 	c, err := r.columnsOf(rows, isTable)
@@ -123,6 +134,7 @@ func (r *reading) read(rows []row, isTable bool) error {
 	r.Columns, r.Description = c.titles, c.describe()
 	r.Entrants, err = r.entrantsIn(c)
 	r.bindSource(rows, c.leavesCellsOut())
+	r.noteUnseen(c.where(func(i int) bool { return !c.isFree(i) }))
 	return err
 }
 
@@ -133,6 +145,13 @@ func (r *Result) Weight() (sum uint64) {
 	}
 	return sum
 }
+
+// Ends returns the entrants of the first and the last row that count, which are the likeliest to be none.
+func (r *Result) Ends() (first, last Entry) {
+	return slices.MinFunc(r.Entrants, byRow), slices.MaxFunc(r.Entrants, byRow)
+}
+
+func byRow(a, b Entry) int { return a.Row - b.Row }
 
 func isFormula(name string) bool { return strings.ContainsAny(name[:1], "=+@-") }
 

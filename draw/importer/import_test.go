@@ -33,6 +33,8 @@ type vector struct {
 	Error   string      `json:"error,omitempty"`
 	Doubts  [][]any     `json:"doubts,omitempty"`
 	LeftOut [][]any     `json:"left_out,omitempty"`
+	Kept    [][]any     `json:"kept,omitempty"`
+	Hidden  []string    `json:"hidden,omitempty"`
 	Plain   string      `json:"plain,omitempty"`
 	Root    string      `json:"root,omitempty"`
 	Source  beacon.Hash `json:"source,omitzero"`
@@ -46,7 +48,8 @@ func outcome(r *Result) string {
 	}
 	entrants := each(r.Entrants, func(e Entry) string { return fmt.Sprint(e.Name, " ", e.Weight) })
 	left := each(r.LeftOut, func(l LeftOut) string { return fmt.Sprint(l.Kind, " ", l.Row) })
-	return strings.TrimSuffix(strings.Join(entrants, ", ")+" | "+strings.Join(left, ", "), " | ")
+	text := strings.TrimSuffix(strings.Join(entrants, ", ")+" | "+strings.Join(left, ", "), " | ")
+	return strings.Join(append([]string{text}, r.Hidden...), " | hidden ")
 }
 
 // planOf returns a plan that binds the plain list.
@@ -86,6 +89,7 @@ func TestEachFileGivesItsRightResult(t *testing.T) {
 		})
 		v.LeftOut, v.Plain = each(r.LeftOut, func(l LeftOut) []any { return []any{l.Kind, l.Row} }), string(r.File())
 		if len(r.Doubts) == 0 {
+			v.Kept, v.Hidden = each(r.Kept, func(l LeftOut) []any { return []any{l.Kind, l.Row} }), r.Hidden
 			plan := planOf(r, game)
 			v.Root, v.Source = plan.Entrants.Root.String(), plan.Entrants.Source
 			if found, _ := Match(source, Answers{}, plan); found == nil || !found.IsBoundBy(plan) {
@@ -148,8 +152,8 @@ func TestSumsAreFoundAndHonestListsSeldomDoubted(t *testing.T) {
 			var alarms, totals, subtotals float64
 			for range lists {
 				honest := each(upTo(n), func(int) float64 { return kind.ticket() })
-				alarms += float64(min(1, len(findSums(honest, never))))
-				if at := random.IntN(2) * n; !findSums(slices.Insert(slices.Clone(honest), at, total(honest)), never)[at] {
+				alarms += float64(min(1, len(findSums(honest, never, false))))
+				if at := random.IntN(2) * n; !findSums(slices.Insert(slices.Clone(honest), at, total(honest)), never, false)[at] {
 					totals++
 				}
 				var grouped []float64
@@ -158,7 +162,7 @@ func TestSumsAreFoundAndHonestListsSeldomDoubted(t *testing.T) {
 					grouped = append(append(grouped, group...), total(group))
 					sums = append(sums, len(grouped)-1)
 				}
-				if found := findSums(grouped, never); count(sums, func(at int) bool { return found[at] }) < len(sums) {
+				if found := findSums(grouped, never, false); count(sums, func(at int) bool { return found[at] }) < len(sums) {
 					subtotals++
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 
+	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
 )
 
@@ -27,52 +28,71 @@ func Match(source Source, answers Answers, plan *draw.Plan) (*Result, *draw.List
 	if !MayBeImported(plan) {
 		return nil, nil
 	}
-	s := search{source: source, plan: plan, tries: max(leastTries, min(mostTries, mostBytes/(len(source.Data)+1)))}
-	if s.from(answers) {
-		return s.result, s.list
+	var found search
+	for _, former := range []bool{false, true} {
+		s := search{source: source, plan: plan, former: former}
+		s.tries = max(leastTries, min(mostTries, mostBytes/(len(source.Data)+1)))
+		if !s.from(answers, false) && !s.fromColumns(answers) {
+			continue
+		} else if s.result.IsBoundBy(plan) {
+			return s.result, s.list
+		} else if found.result == nil {
+			found = s
+		}
 	}
-	// The organiser may have chosen columns though nothing asked: one for the tickets, and one or two for the name.
+	return found.result, found.list
+}
+
+// fromColumns tries those that the organiser may have chosen though nothing asked: one for the tickets, and one or two
+// for the name.
+func (s *search) fromColumns(answers Answers) bool {
 	all := each(upTo(s.columns), answerFor)
 	for _, second := range append([]string{""}, all...) {
 		for _, name := range all {
 			for _, tickets := range append([]string{None}, all...) {
 				if s.tries <= 0 {
-					return nil, nil
+					return false
 				}
-				isSound := name != second && name != tickets && second != tickets
-				if isSound && s.from(answers.With(Answers{Names: filter([]string{name, second}, isFilled), Tickets: tickets})) {
-					return s.result, s.list
+				chosen := Answers{Names: filter([]string{name, second}, isFilled), Tickets: tickets}
+				if name != second && name != tickets && second != tickets && s.from(answers.With(chosen), false) {
+					return true
 				}
 			}
 		}
 	}
-	return nil, nil
+	return false
 }
 
 type search struct {
 	source         Source
 	plan           *draw.Plan
+	former         bool
 	tries, columns int
 	result         *Result
 	list           *draw.List
 }
 
-// from reports whether these answers, or some more, give the plan's list.
-func (s *search) from(answers Answers) bool {
+// from reports whether these answers, or some more, give the plan's list. With mustBind, they leave out a row that
+// may have been added since, so that only the file which the plan binds will do.
+func (s *search) from(answers Answers, mustBind bool) bool {
 	if s.tries <= 0 {
 		return false
 	}
 	s.tries--
-	found, err := Import(s.source, answers, s.plan.Rules)
+	found, err := importBy(s.former, s.source, answers, s.plan.Rules)
 	if err != nil {
 		return false
 	}
 	s.columns = max(s.columns, len(found.Columns))
 	if len(found.Doubts) > 0 {
+		isBet := slices.ContainsFunc(found.Doubts, func(d Doubt) bool { return d.Kind == "bet" })
 		return slices.ContainsFunc(waysOn(found.Doubts, answers), func(more Answers) bool {
-			return s.from(answers.With(more))
+			dropsBet := isBet && found.Doubts[0].Kind != "header" && (more.Rest == "drop" || more.Drop != nil)
+			return s.from(answers.With(more), mustBind || dropsBet)
 		})
-	} else if uint64(len(found.Entrants)) != s.plan.Entrants.Count || found.Weight() != s.plan.Entrants.Weight {
+	} else if uint64(len(found.Entrants)) > s.plan.Entrants.Count {
+		return s.withoutEnds(answers, found)
+	} else if found.Weight() != s.plan.Entrants.Weight || (mustBind && !found.IsBoundBy(s.plan)) {
 		return false
 	}
 	s.result = found
@@ -80,19 +100,28 @@ func (s *search) from(answers Answers) bool {
 	return err == nil && s.plan.CheckList(s.list) == nil
 }
 
+// withoutEnds tries the first and last entrants that an organiser may have left out on being shown them.
+func (s *search) withoutEnds(answers Answers, found *Result) bool {
+	surplus := len(found.Entrants) - int(s.plan.Entrants.Count)
+	if s.former || surplus > 2*edge || s.plan.Entrants.Source == (beacon.Hash{}) {
+		return false
+	}
+	sorted := slices.SortedFunc(slices.Values(found.Entrants), byRow)
+	return slices.ContainsFunc(upTo(surplus+1), func(top int) bool {
+		ends := Result{Entrants: slices.Concat(sorted[:top], sorted[len(sorted)-surplus+top:])}
+		return found.Weight()-ends.Weight() == s.plan.Entrants.Weight &&
+			s.from(answers.With(Answers{Drop: each(ends.Entrants, func(e Entry) int { return e.Row })}), true)
+	})
+}
+
 // waysOn returns every way to answer the first doubt.
 func waysOn(doubts []Doubt, answers Answers) []Answers {
 	ways := func(d Doubt) []Answers { return each(d.Options, func(o Option) Answers { return o.Answer }) }
-	isBet := slices.ContainsFunc(doubts, func(d Doubt) bool { return d.Kind == "bet" })
 	switch general := slices.IndexFunc(doubts, func(d Doubt) bool { return !d.IsOfRow() }); {
 	case general >= 0:
 		return ways(doubts[general])
 	case doubts[0].Kind == "header":
 		return ways(doubts[0])
-	case isBet && answers.Rest != "":
-		return nil
-	case isBet: // one that was added to a file must not pass as one that its organiser left out
-		return []Answers{{Rest: "keep"}}
 	case answers.Rest != "": // these cannot be kept
 		return []Answers{{Drop: each(doubts, func(d Doubt) int { return d.Rows[0] })}}
 	}

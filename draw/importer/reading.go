@@ -104,16 +104,23 @@ func (r row) String() string     { return fmt.Sprintf("row %d, %.80q", r.number,
 func isFilled(cell string) bool  { return cell != "" }
 func isAddress(cell string) bool { return strings.Contains(cell, "@") }
 
+func hasRow(rows []row, number int) bool {
+	_, found := slices.BinarySearchFunc(rows, number, func(w row, n int) int { return w.number - n })
+	return found
+}
+
 // A reading is what an import keeps while it works.
 type reading struct {
 	Answers
 	*Result
 	game       draw.Rules
 	keep, drop map[int]bool
-	hidden     map[int]bool // the rows that a workbook does not show
-	joined     map[int]bool // the rows whose every line could be a row
-	looks      looks
-	elsewhere  []row // those of a workbook's other sheets
+	// former is for checking the plans of the first release that imported. It read cells as they are stored, judged
+	// columns by a sample, and asked less.
+	former    bool
+	joined    map[int]bool // the rows whose lines could be rows
+	grid                   // of a workbook
+	elsewhere []row        // those of a workbook's other sheets
 }
 
 func (r *reading) ask(kind, text string, rows []int, options ...Option) {
@@ -131,13 +138,14 @@ func (r *reading) drops(w row) bool {
 	if r.drop[w.number] {
 		return !r.leave(w, "dropped", "you left it out")
 	}
-	return r.hidden[w.number] && !r.admits(w, "hidden", "the workbook hides it", "it counts")
+	return r.hiddenRows[w.number] && !r.admits(w, "hidden", "the workbook hides it", "it counts")
 }
 
 // admits reports whether a doubtful row counts, and asks unless the organiser has said.
 // With no label for keeping it, it cannot count.
 func (r *reading) admits(w row, kind, why, keeping string) bool {
 	if keeping != "" && (r.keep[w.number] || r.Rest == "keep") {
+		r.Kept = append(r.Kept, LeftOut{w.number, w.text(), kind, why})
 		return true
 	} else if r.Rest == "drop" {
 		return r.leave(w, kind, why)
@@ -167,6 +175,20 @@ func count[T any](items []T, holds func(T) bool) (n int) {
 		}
 	}
 	return n
+}
+
+// most reports whether something holds for more than half of the items.
+func most[T any](items []T, holds func(T) bool) bool {
+	n := 0
+	for i, item := range items {
+		if holds(item) {
+			n++
+		}
+		if 2*n > len(items) || 2*(i+1-n) >= len(items) {
+			break
+		}
+	}
+	return 2*n > len(items)
 }
 
 func each[T, U any](items []T, of func(T) U) []U {

@@ -77,7 +77,8 @@ func (r *reading) withoutRepeats(candidates []candidate) []candidate {
 			texts = append(texts, fmt.Sprintf("row %d, %.80q, repeats row %d", e.number, e.name, earlier.number))
 		}
 	}
-	if texts != nil {
+	// Which names repeat is open until it is known what a name is.
+	if texts != nil && !slices.ContainsFunc(r.Doubts, func(d Doubt) bool { return d.Kind == "names" }) {
 		var options []Option
 		if r.weighs() {
 			options = append(options, Option{"the tickets of a name's rows add up", Answers{Repeats: "add"}})

@@ -42,6 +42,9 @@ func (r *reading) bindSource(rows []row, leavesCellsOut bool) {
 	if !leavesCellsOut && r.elsewhere == nil && count(r.LeftOut, isSyntax) == len(r.LeftOut) {
 		return
 	}
+	if r.stored != nil { // which no change to how cells are shown can alter
+		rows = r.stored
+	}
 	hash := sha256.New()
 	text := bufio.NewWriter(hash)
 	text.WriteString(curve.Domain + "source\x00")

@@ -67,8 +67,9 @@ func atLeast(least float64, values []float64) bool {
 	return !slices.ContainsFunc(values, func(value float64) bool { return value < least })
 }
 
-// closingSums returns the sums that follow their groups, if chance explains them badly.
-func closingSums(values []float64, gaps map[int]bool) []int {
+// closingSums returns the sums that follow their groups, if chance explains them badly. A lone small one may have at
+// most so many rows after it.
+func closingSums(values []float64, gaps map[int]bool, after func(*link) int) []int {
 	links, all := linksIn(values, gaps), total(values)
 	if len(links) == 0 {
 		return nil
@@ -85,7 +86,7 @@ func closingSums(values []float64, gaps map[int]bool) []int {
 				return true
 			}
 		}
-		isSlight := value < 10 && l.groups < 2 && len(rest) > 2
+		isSlight := value < 10 && l.groups < 2 && len(rest) > after(l)
 		if l.size < 2 || value < leastSum || isSlight || ordinary[value] {
 			return false
 		}
@@ -151,7 +152,16 @@ func summaries(amounts []float64, scale float64) (places []int) {
 }
 
 // findSums returns the places of the amounts that may be sums of others. apart says which follow an empty row.
-func findSums(amounts []float64, apart func(place int) bool) map[int]bool {
+func findSums(amounts []float64, apart func(place int) bool, former bool) map[int]bool {
+	// A footer may follow the total of all the rows. Nothing else explains rows beyond a small sum.
+	after := func(isDownwards bool) func(*link) int {
+		return func(l *link) int {
+			if former || (isDownwards && l.before == nil) {
+				return 2
+			}
+			return 0
+		}
+	}
 	scale, found := 1.0, map[int]bool{}
 	if slices.ContainsFunc(amounts, func(amount float64) bool { return amount > math.Floor(amount) }) {
 		scale = 100
@@ -168,14 +178,14 @@ func findSums(amounts []float64, apart func(place int) bool) map[int]bool {
 		if 2*len(gaps) >= n {
 			gaps = nil
 		}
-		sums := append(closingSums(values, setOf(gaps)), closingMultiples(values)...)
+		sums := append(closingSums(values, setOf(gaps), after(true)), closingMultiples(values)...)
 		if half := slices.Index(values, all/2); half >= 0 && n >= 5 && all >= 2*leastSum {
 			found[places[half]] = true // a total that was sorted in among the rest
 		}
 		if sums == nil {
 			slices.Reverse(values)
 			slices.Reverse(places)
-			sums = append(closingSums(values, setOf(each(gaps, func(at int) int { return n - at }))),
+			sums = append(closingSums(values, setOf(each(gaps, func(at int) int { return n - at })), after(false)),
 				closingMultiples(values)...)
 		}
 		for _, at := range sums {

@@ -105,6 +105,10 @@ func appendRow(rows []row, number int, cells []string) []row {
 	for i, cell := range cells {
 		cells[i] = Tidy(cell)
 	}
+	return appendTidy(rows, number, cells)
+}
+
+func appendTidy(rows []row, number int, cells []string) []row {
 	for len(cells) > 0 && cells[len(cells)-1] == "" {
 		cells = cells[:len(cells)-1]
 	}
@@ -125,9 +129,9 @@ func (r *reading) separatorOf(text string, isTable bool) string {
 	}
 	best := slices.MaxFunc(separators, func(a, b string) int { return linesWith(a) - linesWith(b) })
 	if linesWith(best) == 0 && isTable {
-		return ","
+		return r.unlessCounted(text, ",")
 	} else if linesWith(best) == 0 {
-		return None
+		return r.unlessCounted(text, None)
 	}
 	cut := each(start, func(line string) []string {
 		return each(strings.Split(strings.ReplaceAll(line, `"`, ""), best), Tidy)
@@ -138,13 +142,34 @@ func (r *reading) separatorOf(text string, isTable bool) string {
 	}
 	at := slices.IndexFunc(cut, func(cells []string) bool { return len(cells) > 1 && isDigits(cells[len(cells)-1]) })
 	if at < 0 && 2*linesWith(best) <= len(lines) {
-		return None
+		return r.unlessCounted(text, None)
 	} else if at < 0 {
 		at = slices.IndexFunc(cut, func(cells []string) bool { return len(cells) > 1 })
 	}
-	r.ask("separator", fmt.Sprintf("%v: it may be one name, or a row of a table", row{at + 1, start[at : at+1]}),
-		[]int{at + 1}, Option{"each whole line is a name", Answers{Separator: None}},
-		Option{fmt.Sprintf("%q stands between columns", best), Answers{Separator: best}})
+	return r.askSeparator(row{at + 1, start[at : at+1]}, best)
+}
+
+// unlessCounted returns the separator that the first lines suggest, but asks if any line ends in another and a number.
+func (r *reading) unlessCounted(text, separator string) string {
+	number := 0
+	for line := range strings.SplitSeq(text, "\n") {
+		number++
+		line = strings.TrimRight(line, " ")
+		start := strings.TrimRightFunc(line, isDigit)
+		before := strings.TrimRight(start, " ")
+		if r.former || start == line || len(before) < 2 {
+			continue
+		} else if sign := before[len(before)-1:]; sign != separator && slices.Contains(separators, sign) {
+			return r.askSeparator(row{number, []string{line}}, sign)
+		}
+	}
+	return separator
+}
+
+func (r *reading) askSeparator(w row, sign string) string {
+	r.ask("separator", fmt.Sprintf("%v: it may be one name, or a row of a table", w), []int{w.number},
+		Option{"each whole line is a name", Answers{Separator: None}},
+		Option{fmt.Sprintf("%q stands between columns", sign), Answers{Separator: sign}})
 	return None
 }
 
@@ -160,13 +185,23 @@ func unpadded(text, sign string) string {
 }
 
 // isJoined finds the rows that two stray quotes, such as ditto marks, have made one.
-func isJoined(cells []string, separator string) bool {
+func (r *reading) isJoined(cells []string, separator string) bool {
 	if !slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, "\n") }) {
 		return false
 	}
 	lines := strings.Split(strings.Join(cells, separator), "\n")
-	return len(lines)+len(cells) > 3 &&
-		!slices.ContainsFunc(lines, func(line string) bool { return strings.Count(line, separator) != len(cells)-1 })
+	isRow := func(line string) bool { return strings.Count(line, separator) == len(cells)-1 }
+	isLong := len(lines)+len(cells) > 3
+	if r.former {
+		return isLong && count(lines, isRow) == len(lines)
+	}
+	isBetweenDittos := func(cell string) bool { // each of which was all of its cell
+		cell = strings.Trim(cell, " ")
+		return strings.Contains(cell, "\n") && strings.Contains(cell, separator) &&
+			strings.Contains(separator+"\n", cell[:1]) && strings.Contains(separator+"\n", cell[len(cell)-1:])
+	}
+	return slices.ContainsFunc(cells, isBetweenDittos) ||
+		(isLong && (count(lines, isRow) >= 2 || slices.ContainsFunc(lines[1:len(lines)-1], isRow)))
 }
 
 func (r *reading) records(text, separator string, most int) ([]row, error) {
@@ -202,7 +237,7 @@ func (r *reading) records(text, separator string, most int) ([]row, error) {
 		} else if err != nil {
 			return nil, fmt.Errorf("row %d: a quote is not closed, or text follows it", number)
 		}
-		if isJoined(cells, separator) {
+		if r.isJoined(cells, separator) {
 			r.joined[number] = true
 		}
 		if len(cells) > len(spare) {

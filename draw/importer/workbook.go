@@ -1,77 +1,40 @@
 package importer
 
 import (
-	"archive/zip"
 	"bytes"
-	"errors"
 	"fmt"
-
-	"github.com/xuri/excelize/v2"
+	"slices"
 )
-
-const maxPacked, maxUnpacked = 32 << 20, 256 << 20
-
-var errWorkbook = errors.New(`this is no sound .xlsx workbook; save it as one, or as "CSV UTF-8"`)
 
 func isWorkbook(data []byte) bool { return bytes.HasPrefix(data, []byte("PK\x03\x04")) }
 
-// unzip goes by the sizes that the archive states. Package zip reads no more than those.
-func unzip(data []byte) (*zip.Reader, error) {
-	if len(data) > maxPacked {
-		return nil, errors.New("the workbook is larger than 32 MiB; save the list as CSV")
-	}
-	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
-	if err != nil {
-		return nil, errWorkbook
-	}
-	left := uint64(maxUnpacked)
-	for _, part := range archive.File {
-		if part.UncompressedSize64 > left {
-			return nil, errors.New("the workbook is larger than 256 MiB once it is unpacked; save the list as CSV")
-		}
-		left -= part.UncompressedSize64
-	}
-	return archive, nil
-}
-
 // readWorkbook gives no rows if the organiser has yet to choose the sheet.
 func (r *reading) readWorkbook(data []byte) (chosen []row, err error) {
-	archive, err := unzip(data)
+	b, err := openBook(data)
 	if err != nil {
 		return nil, err
 	}
-	scanned := make(chan map[string]looks, 1)
-	go func() { scanned <- looksIn(archive) }()
-	defer func() {
-		if err != nil {
-			return
-		}
-		parts := <-scanned
-		r.looks = parts[partOf(archive, r.Reading.Sheet)]
-		if parts == nil {
-			chosen, err = nil, errWorkbook
-		}
-	}()
-	// With these limits, the library writes no part of a private list to a temporary file.
-	book, err := excelize.OpenReader(bytes.NewReader(data),
-		excelize.Options{UnzipSizeLimit: maxUnpacked, UnzipXMLSizeLimit: maxUnpacked})
-	if err != nil || book.SheetCount == 0 {
-		return nil, errWorkbook
-	}
-	defer book.Close()
+	b.isLenient = r.former
 	var options []Option
-	for _, sheet := range book.GetSheetList() {
-		hidden := map[int]bool{}
-		rows, err := readSheet(book, sheet, hidden)
+	for _, t := range b.tabs {
+		g, err := b.readGrid(t)
+		rows := g.shown
+		if r.former {
+			rows = g.stored
+		}
 		if err != nil {
 			return nil, err
-		} else if len(rows) == 0 || (r.Sheet != "" && r.Sheet != sheet) {
-			r.elsewhere = append(r.elsewhere, rows...)
+		} else if len(rows) == 0 || (r.Sheet != "" && r.Sheet != t.name) {
+			r.elsewhere = append(r.elsewhere, g.stored...)
 			continue
 		} else if chosen == nil {
-			chosen, r.Reading.Sheet, r.hidden = rows, sheet, hidden
+			chosen, r.Reading.Sheet, r.grid = rows, t.name, g
 		}
-		options = append(options, Option{fmt.Sprintf("%q, with %d rows", sheet, len(rows)), Answers{Sheet: sheet}})
+		label := fmt.Sprintf("%q, with %d rows", t.name, len(rows))
+		if t.isHidden {
+			label += whichIsHidden
+		}
+		options = append(options, Option{label, Answers{Sheet: t.name}})
 	}
 	if len(options) > 1 {
 		r.ask("sheet", "the workbook has several sheets, and only one is read", nil, options...)
@@ -82,27 +45,39 @@ func (r *reading) readWorkbook(data []byte) (chosen []row, err error) {
 	return chosen, nil
 }
 
-func readSheet(book *excelize.File, sheet string, hidden map[int]bool) (rows []row, err error) {
-	stream, err := book.Rows(sheet)
-	if err != nil {
-		return nil, errWorkbook
+const (
+	whichIsHidden = ", which the workbook hides"
+	hasNoValue    = "a formula has no stored value, so open the workbook in a spreadsheet, recalculate it and save it"
+)
+
+// lacksValue puts a row in doubt if one of these cells cannot be read. Such a row cannot count.
+func (r *reading) lacksValue(w row, columns []int) bool {
+	return !r.former && slices.ContainsFunc(columns, func(i int) bool { return r.looks.has(w, i, unread) }) &&
+		!r.admits(w, "formula", hasNoValue, "")
+}
+
+// noteUnseen records what counts though a spreadsheet does not show it, and the other way round.
+func (r *reading) noteUnseen(used []int) {
+	if r.isHidden {
+		r.Hidden = append(r.Hidden, "the whole sheet")
 	}
-	defer stream.Close()
-	for number, width := 1, 0; stream.Next(); number++ {
-		if stream.GetRowOpts().Hidden {
-			hidden[number] = true
+	for _, i := range used {
+		if r.hiddenColumns[i] {
+			r.Hidden = append(r.Hidden, fmt.Sprint("column ", i+1))
 		}
-		cells, err := stream.Columns(excelize.Options{RawCellValue: true})
-		width = max(width, len(cells))
-		if err != nil {
-			return nil, errWorkbook
-		} else if number > maxCells || (len(cells) > 0 && number*width > maxCells) {
-			return nil, errTooManyCells
+	}
+	if len(r.hiddenRows) == 0 && !r.former {
+		return
+	}
+	isOut := map[int]bool{}
+	for _, l := range r.LeftOut {
+		isOut[l.Row] = l.Kind != "repeat" || r.Repeats != "add"
+	}
+	for _, w := range r.shown {
+		if r.former && !hasRow(r.stored, w.number) {
+			r.leave(w, "formula", "it has no stored value")
+		} else if r.hiddenRows[w.number] && !isOut[w.number] {
+			r.Hidden = append(r.Hidden, fmt.Sprint("row ", w.number))
 		}
-		rows = appendRow(rows, number, cells)
 	}
-	if stream.Error() != nil {
-		return nil, errWorkbook
-	}
-	return rows, nil
 }

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import test from "node:test";
+import { strFromU8, strToU8, unzipSync, zipSync } from "fflate";
 import { inspectEntry, List, proveAll } from "../dist/draw/index.js";
 import { importList, isBoundBy, Lotto, matchImport, MAX_BYTES, withAnswer } from "../dist/importer/index.js";
 
@@ -20,6 +21,8 @@ for (const {
   error,
   doubts = [],
   left_out = [],
+  kept = [],
+  hidden = [],
   plain,
   root,
   source: hash,
@@ -32,6 +35,7 @@ for (const {
     const left = got.leftOut.map(({ kind, row }) => [kind, row]);
     assert.deepEqual([asked, left, got.file && Buffer.from(got.file).toString()], [doubts, left_out, plain]);
     if (!plain) return;
+    assert.deepEqual([got.kept.map(({ kind, row }) => [kind, row]), got.hidden], [kept, hidden]);
     const rules = rulesOf(got, game);
     assert.equal(rules.entrants.root, root);
     assert.equal(rules.entrants.source, hash);
@@ -58,6 +62,27 @@ test("no file with an entrant who was not drawn is bound by the plan", async () 
     for (const row of ["Zoe,2\n", "Zoe Kim,\n", "amy oka,5\n", "Zoe Kim,8\n", "Zoe Kim,0\n"])
       assert.ok(!(await passes(base + row)) && !(await passes(row + base)), row);
   }
+});
+
+test("a released plan is found in its file", async () => {
+  const lines = readFileSync(new URL("../../draw/importer/testdata/released.jsonl", import.meta.url), "utf8");
+  for (const { name, base64, game, lists } of lines
+    .trim()
+    .split("\n")
+    .map((line) => JSON.parse(line))) {
+    for (const entrants of lists) {
+      const found = await matchImport({ name, bytes: Buffer.from(base64, "base64") }, { ...game, entrants });
+      assert.ok(found && isBoundBy(found, { entrants }), name);
+    }
+  }
+});
+
+test("cells that share a long text are refused", async () => {
+  const parts = unzipSync(Buffer.from(vectors.find(({ name }) => name === "codes.xlsx").base64, "base64"));
+  const change = (name, from, to) => (parts[name] = strToU8(strFromU8(parts[name]).replace(from, to)));
+  change("xl/sharedStrings.xml", "Zoë", "é" + " terms apply".repeat(2700));
+  change("xl/worksheets/sheet1.xml", "</sheetData>", '<row><c t="s"><v>0</v></c></row>'.repeat(30_000) + "$&");
+  await assert.rejects(importList({ name: "a.xlsx", bytes: zipSync(parts) }), /256 MiB/);
 });
 
 test("a file past a limit is refused", async () => {

@@ -9,7 +9,7 @@ export function betsIn(rows: Row[], r: Reading): Entry[] {
   const [tickets, lines] = [new Map<string, number>(), new Map<string, number>()];
   const bets: Entry[] = [];
   for (const row of rows) {
-    if (r.drops(row)) continue;
+    if (r.drops(row) || r.lacksValue(row, [...row.cells.keys()])) continue;
     const name = row.cells.filter(Boolean).join(" ");
     const unfit = unprintable(name) ?? (/^[=+@-]/.test(name) ? "begins as a spreadsheet's formula does" : undefined);
     if (unfit) {

@@ -66,6 +66,16 @@ export function numberIn(cell: string, decimal?: string): number {
   return Number.isNaN(point) || comma > point ? comma : point;
 }
 
+export const isNumber = (cell: string) => !Number.isNaN(numberIn(cell));
+export const hasFigures = (cell: string) => /[\d@]/.test(cell);
+
+/** Whether something holds for more than half of the items. */
+export function most<T>(items: T[], holds: (item: T) => boolean): boolean {
+  let n = 0;
+  for (let i = 0; 2 * n <= items.length && 2 * (i - n) < items.length; i++) n += +holds(items[i]);
+  return 2 * n > items.length;
+}
+
 const AMOUNT = /^([-−(])?(?:[A-Z]{0,2}\p{Sc}|\p{L}{1,3}\.? )? ?(-)?(\d[\d.,'’ ]*?) ?(?:\p{Sc}|\p{L}{1,8}\.?)?\)?$/u;
 
 /** For finding sums, this also reads a number with a sign, a currency or a unit. */

@@ -1,21 +1,16 @@
-// Which row holds the titles, and what each column is for. A known title settles a question, and any other leaves it open.
+// Which row holds the titles, and what each column is for.
 import { check } from "../errors.js";
 import { quote } from "../json.js";
-import { amountIn, numberIn, titleOf } from "./cells.js";
-import { NONE, type Option, type Reading, type Row, textOf } from "./reading.js";
+import { amountIn, hasFigures, isNumber, most, titleOf } from "./cells.js";
+import { Contents } from "./contents.js";
+import { chooseNames } from "./names.js";
+import { AN_ENTRANT, NONE, type Reading, type Row, textOf } from "./reading.js";
+import { MAX_COLUMNS } from "./table.js";
+import { chooseTickets, mayCount, unitOf, weighs } from "./tickets.js";
+import { isTitle, OCCASION, SEED } from "./titles.js";
 
-const NAME =
-  /^((full|user|customer|team|player)?names?|(entrant|participant|player|team)s?|nom|nombre|nome|naam|teilnehmer|имя|氏名|名前|姓名)$/;
-const PART = /^((first|given|middle|last|family|sur|fore|vor|nach)name|prénom|apellidos?)$/;
-const TICKETS = /^(weight|tickets|entries|chances|quantity)$/;
-const SEED = /^seed(s|ing)?$/;
-const OTHER = /^(email(address)?|id|ticket)$/;
-
-export const isTitle = (cell: string) => [NAME, PART, TICKETS, SEED, OTHER].some((known) => known.test(titleOf(cell)));
-
-/** How far down the titles may be, and how many rows show what a column holds. */
-export const [NEAR_TOP, SAMPLE] = [20, 1000];
-const MAX_COLUMNS = 1000;
+/** How far down the titles may be. */
+const NEAR_TOP = 20;
 
 export interface Columns {
   readonly header?: Row;
@@ -25,12 +20,20 @@ export interface Columns {
   /** Each is −1 if there is none. */
   readonly tickets: number;
   readonly seed: number;
+  /** That of most tickets, if they have one. */
+  readonly unit: string;
   /** The columns in which a row of sums would show. */
   readonly amounts: number[];
 }
 
 export const filled = (row: Row) => row.cells.reduce((count, cell) => count + +(cell !== ""), 0);
-export const isNumber = (cell: string) => !Number.isNaN(numberIn(cell));
+export const nameOf = ({ names }: Columns, { cells }: Row) =>
+  names.length === 1
+    ? (cells[names[0]] ?? "")
+    : names
+        .map((i) => cells[i])
+        .filter(Boolean)
+        .join(" ");
 const isData = (cell: string) => cell.includes("@") || isNumber(cell);
 
 function headerOf(rows: Row[], isTable: boolean, r: Reading): Row | undefined {
@@ -52,99 +55,53 @@ function headerOf(rows: Row[], isTable: boolean, r: Reading): Row | undefined {
     return settles ? known.length * MAX_COLUMNS + filled(row) : 0;
   };
   const best = top.reduce((best, row) => (score(row) > score(best) ? row : best));
-  if (score(best) > 0) return best;
+  const isOfTitle = (cell: string) => !isKnown(cell) && OCCASION.test(cell);
+  const mayBeTitle =
+    !r.former && best.cells.filter(isKnown).length === 1 && !named.length && best.cells.some(isOfTitle);
+  if (score(best) > 0 && !mayBeTitle) return best;
   if (!isTable && widest === 1) return undefined;
-  const first = top.find((row) => 2 * filled(row) > widest)!;
-  r.ask(
-    "header",
-    `row ${first.number}, ${quote(textOf(first))}: it may hold the columns' titles, or an entrant`,
-    [first.number],
-    [
-      { label: "it holds titles", answer: { header: first.number } },
-      { label: "it is an entrant", answer: { header: 0 } },
-    ],
-  );
+  const first = score(best) > 0 ? best : top.find((row) => 2 * filled(row) > widest)!;
+  askHeader(first, top.slice(top.indexOf(first) + 1), r);
   return first.cells.some(isData) && !first.cells.some(isKnown) ? undefined : first;
+}
+
+function askHeader(row: Row, below: Row[], r: Reading): void {
+  const shown = (row: Row) => `row ${row.number}, ${quote(textOf(row))}`;
+  const options = [
+    { label: "it holds titles", answer: { header: row.number } },
+    { label: AN_ENTRANT, answer: { header: 0 } },
+  ];
+  if (below.length > 1 && !below[0].cells.some(isData) && !r.former)
+    options.push({ label: `the titles are below it, in ${shown(below[0])}`, answer: { header: below[0].number } });
+  r.ask("header", `${shown(row)}: it may hold the columns' titles, or an entrant`, [row.number], options);
 }
 
 export function columnsOf(rows: Row[], isTable: boolean, r: Reading): Columns {
   const header = headerOf(rows, isTable, r);
-  const body = rows.filter((row) => row !== header);
-  const sample = body.slice(0, SAMPLE).filter((row) => row.number > (header?.number ?? 0));
-  const width = Math.max(...[header ?? [], sample].flat().map((row) => row.cells.length));
-  check(width <= MAX_COLUMNS, "the table has more than 1,000 columns");
-  const all = Array.from({ length: width }, (_, i) => i);
-  const titles = all.map((i) => header?.cells[i] || `column ${i + 1}`);
-  const cells = all.map((i) => sample.map((row) => row.cells[i] ?? "").filter(Boolean));
-  const titled = (known: RegExp) => all.filter((i) => known.test(titleOf(titles[i])));
-  const numeric = all.filter((i) => 2 * cells[i].filter(isNumber).length > cells[i].length);
-  const label = (i: number) => `${quote(titles[i], 40)}, such as ${quote(cells[i][0] ?? "", 40)}`;
-  const place = (text: string) => {
-    if (text === NONE) return -1;
-    if (/^[1-9]\d*$/.test(text) && Number(text) <= width) return Number(text) - 1;
-    const found = all.filter((i) => titleOf(titles[i]) === titleOf(text));
-    const shown = titles.slice(0, 20).map((title) => quote(title, 40));
-    check(
-      found.length === 1,
-      `${found.length} columns have the title ${quote(text)}; choose among ${shown.join(", ")}, or by number`,
-    );
-    return found[0];
-  };
-  const choose = (kind: "tickets" | "seed", text: string, among: number[]) => {
-    const options = among.map((i): Option => ({ label: label(i), answer: { [kind]: String(i + 1) } }));
-    r.ask(kind, text, [], [...options, { label: "no column does", answer: { [kind]: NONE } }]);
-  };
-
-  const { method, seeds = 0 } = r.game;
-  let tickets = r.answers.tickets === undefined ? -1 : place(r.answers.tickets);
-  let seed = r.answers.seed === undefined ? -1 : place(r.answers.seed);
-
-  const chooseNames = () => {
-    const used = all.filter((i) => cells[i].length > 0 && i !== tickets && i !== seed);
-    const words = used.filter((i) => !numeric.includes(i));
-    const [exact, parts] = [titled(/^name$/), titled(PART)];
-    const named = exact.length > 0 ? exact : titled(NAME);
-    if (named.length === 1 && parts.length === 0) return named;
-    if (named.length === 0 && parts.length >= 2) return parts;
-    if (used.length <= 1) return [used[0] ?? 0];
-    if (words.length === 1 && titled(OTHER).every((i) => i === words[0])) return words;
-    const likely = all.filter((i) => named.includes(i) || parts.includes(i));
-    const joined = likely.length >= 2 ? likely : words.slice(0, 2);
-    const choices = [...(joined.length >= 2 ? [joined] : []), ...used.map((i) => [i])];
-    const options = choices.map((choice) => ({
-      label: choice.map(label).join(", with "),
-      answer: { names: choice.map((i) => String(i + 1)) },
-    }));
-    r.ask("names", "which columns make up an entrant's name?", [], options);
-    return choices[0];
-  };
-  const names = r.answers.names?.length ? r.answers.names.map(place) : chooseNames();
+  const c = new Contents(
+    header,
+    rows.filter((row) => row !== header),
+    r,
+  );
+  const [{ all, body, titles, cells, numeric }, { method, seeds = 0 }] = [c, r.game];
+  let [tickets, seed] = [c.place(r.answers.tickets), c.place(r.answers.seed)];
+  const names = r.answers.names?.length
+    ? r.answers.names.map((text) => c.place(text))
+    : chooseNames(c, [tickets, seed]);
   const isFree = (i: number) => !names.includes(i) && i !== tickets && i !== seed;
 
   if (r.answers.seed === undefined && (method ?? "bracket") === "bracket") {
-    const [known, free] = [titled(SEED).filter(isFree), numeric.filter(isFree)];
+    const [known, free] = [c.titled(SEED).filter(isFree), numeric.filter(isFree)];
     if (known.length === 1 && (!method || seeds > 0)) seed = known[0];
     else if (known.length > 0 && seeds === 0)
-      choose("seed", "a column holds seeds, but the draw has none; give it a number of seeds", []);
+      c.ask("seed", "a column holds seeds, but the draw has none; give it a number of seeds", []);
     else if (seeds > 0 && free.length > 0)
-      choose("seed", "does a column hold the seeds? If none does, the first rows are seeded", free);
+      c.ask("seed", "does a column hold the seeds? If none does, the first rows are seeded", free);
   }
 
-  // Numbers that count the rows, or are as long as a telephone's, are hardly tickets.
-  const isCode = (i: number) =>
-    (cells[i].length >= 3 &&
-      cells[i].every((cell, k) => numberIn(cell) === numberIn(cells[i][0]) + k) &&
-      /^(id|#|no|nr|row|)$/.test(titleOf(header?.cells[i] ?? "?"))) ||
-    cells[i].every((cell) => /^(0\d{3}|\d{9})/.test(cell));
-  const amounts = all.filter((i) => isFree(i) && (titled(TICKETS).includes(i) || (numeric.includes(i) && !isCode(i))));
-  const weighs = !method || method === "winners" || method === "sample";
-  if (r.answers.tickets === undefined) {
-    const known = titled(/^weight$/).filter(isFree);
-    const open = amounts.filter((i) => cells[i].some((cell) => cell !== "1"));
-    if (weighs && known.length === 1) tickets = known[0];
-    else if (weighs && open.length > 0) choose("tickets", "does a column hold each entrant's number of tickets?", open);
-  }
-  check(weighs || tickets < 0, "only a draw of winners or a sample can have weights");
+  const amounts = all.filter((i) => isFree(i) && mayCount(c, i));
+  if (r.answers.tickets === undefined && weighs(r)) tickets = chooseTickets(c, amounts);
+  check(weighs(r) || tickets < 0, "only a draw of winners or a sample can have weights");
   const used = [...names, ...[tickets, seed].filter((i) => i >= 0)];
   check(
     !used.includes(-1) && new Set(used).size === used.length,
@@ -159,7 +116,7 @@ export function columnsOf(rows: Row[], isTable: boolean, r: Reading): Columns {
     seed: answer(seed),
   });
   const isMoney = (i: number) =>
-    !numeric.includes(i) && 2 * cells[i].filter((cell) => !Number.isNaN(amountIn(cell))).length > cells[i].length;
+    !numeric.includes(i) && most(cells[i], (cell) => hasFigures(cell) && !Number.isNaN(amountIn(cell)));
   const summed = tickets >= 0 ? [tickets] : all.filter((i) => isFree(i) && (amounts.includes(i) || isMoney(i)));
-  return { header, titles, body, names, tickets, seed, amounts: summed };
+  return { header, titles, body, names, tickets, seed, unit: unitOf(cells[tickets]), amounts: summed };
 }

@@ -1,9 +1,12 @@
 // Finds titles and footers by their shape.
-import { filled, isNumber } from "./columns.js";
+import { isNumber } from "./cells.js";
+import { filled } from "./columns.js";
 import type { Row } from "./reading.js";
+import { OCCASION } from "./titles.js";
 
 /** How many rows at each end may be odd, and how many others are looked at. */
-const [EDGE, SAMPLE] = [3, 200];
+export const EDGE = 3;
+const SAMPLE = 200;
 
 type Shape = (name: string, row: Row) => boolean;
 const hasColon: Shape = (name) => name.includes(":");
@@ -45,8 +48,7 @@ const ODDITIES: [number, Shape][] = [
   [2, isAlone],
   [3, (_, row) => row.cells.some(isNumber)],
   [2, (name) => /^\p{Lu}.* \p{Ll}{4}/u.test(name)],
-  // A title may be shaped just like a name. These words only add to what the shapes find.
-  [2, (name) => /\b(raffle|draw|lottery|tombola|giveaway|list|entrants|participants)\b/i.test(name)],
+  [2, (name) => OCCASION.test(name)],
   [5, (name) => !/\d/.test(name)],
   [5, (name) => !name.includes(" ")],
 ];

@@ -2,14 +2,18 @@
 import { MAX, unprintable } from "../draw/text.js";
 import { check } from "../errors.js";
 import { quote } from "../json.js";
-import { amountIn, isAmbiguous, isError, keysOf, numberIn, titleOf } from "./cells.js";
-import { type Columns, filled, SAMPLE } from "./columns.js";
+import { amountIn, isAmbiguous, isError, numberIn, titleOf } from "./cells.js";
+import { type Columns, filled, nameOf as nameIn } from "./columns.js";
+import { SAMPLE } from "./contents.js";
 import { oddRows } from "./edges.js";
+import { askEnd, labels } from "./labels.js";
 import { DATE } from "./looks.js";
-import type { Entry, Option, Reading, Row } from "./reading.js";
+import { repeatsIn } from "./names.js";
+import { type Entry, AN_ENTRANT as KEEP, type Option, type Reading, type Row } from "./reading.js";
 import { findSums } from "./sums.js";
+import { cutUnit, ticketsIn, weighs } from "./tickets.js";
 
-const KEEP = "it is an entrant";
+const IS_JOINED = "its lines look like rows that a stray quote has joined";
 const BYE = /^[(-]? ?bye ?\d* ?[)-]?$/i;
 /** Arithmetic cannot tell "Total, 3" after 1 and 2 from an entrant. This only adds to what it finds. */
 const TOTAL = /\b([Ss]ub|SUB)?([Tt]otals?|TOTALS?)\b/;
@@ -20,9 +24,9 @@ function askDecimal({ body, tickets }: Columns, r: Reading): void {
   const { decimal } = r.answers;
   check(!decimal || decimal === "." || decimal === ",", "the decimal mark is a point or a comma");
   const row =
-    !decimal && tickets >= 0 && body.find((row) => isAmbiguous(row.cells[tickets] ?? "", r.settled.separator));
+    !decimal && tickets >= 0 && body.find((row) => isAmbiguous(cutUnit(row.cells[tickets])[0], r.settled.separator));
   if (!row) return;
-  const cell = row.cells[tickets];
+  const [cell] = cutUnit(row.cells[tickets]);
   const options = [".", ","].map((decimal) => ({ label: `it is ${numberIn(cell, decimal)}`, answer: { decimal } }));
   r.ask(
     "decimal",
@@ -32,39 +36,37 @@ function askDecimal({ body, tickets }: Columns, r: Reading): void {
   );
 }
 
-function sumRows(rows: Row[], { amounts, tickets, titles }: Columns, decimal?: string): Set<Row> {
+function sumRows(rows: Row[], { amounts, tickets, titles }: Columns, r: Reading): Set<Row> {
+  const { decimal } = r.answers;
   const apart = (i: number) => rows[i].number > rows[i - 1].number + 1;
   const amountsIn = (column: number) =>
     rows.map((row) => {
-      const amount = (column === tickets ? numberIn : amountIn)(row.cells[column] ?? "", decimal);
+      const amount = column === tickets ? ticketsIn(row.cells[column], r) : amountIn(row.cells[column] ?? "", decimal);
       return column === tickets && amount % 1 > 0 ? NaN : amount; // that row is in doubt anyway
     });
   const series = amounts.map(amountsIn);
   // As in "Ann: 5", which people type.
   if (titles.length === 1 && rows.length <= SAMPLE)
     series.push(rows.map(({ cells }) => amountIn(/ ([^ ]*)$/.exec(cells[0])?.[1] ?? "", decimal)));
-  return new Set(series.flatMap((values) => [...findSums(values, apart)].map((i) => rows[i])));
+  return new Set(series.flatMap((values) => [...findSums(values, apart, r.former)].map((i) => rows[i])));
 }
 
 /** Gives each row one verdict: it counts, it is left out, or it is asked about. */
 function candidatesIn(columns: Columns, r: Reading): Candidate[] {
   const { header, body, names, tickets } = columns;
-  const nameOf = ({ cells }: Row) =>
-    names.length === 1
-      ? (cells[names[0]] ?? "")
-      : names
-          .map((i) => cells[i])
-          .filter(Boolean)
-          .join(" ");
+  const nameOf = (row: Row) => nameIn(columns, row);
   const below = body.filter((row) => row.number > (header?.number ?? 0));
-  const sums = sumRows(below, columns, r.answers.decimal);
+  const sums = sumRows(below, columns, r);
   const real = below.filter((row) => !BYE.test(nameOf(row)));
   const odd = oddRows(real, nameOf, !!header);
   for (const row of r.looks.setOff(real, [...names, ...columns.amounts])) odd.add(row);
+  const hasGone = (row: Row) => odd.has(row) || sums.has(row) || r.isDropped(row) || TOTAL.test(nameOf(row));
+  for (const row of r.former ? [] : labels(columns, real, hasGone)) odd.add(row);
+  const used = [tickets, columns.seed, ...names];
   const headerText = header && titleOf(header.cells.join("\n"));
 
   const counts = (row: Row, name: string, weight: number): boolean => {
-    if (r.drops(row)) return false;
+    if (r.drops(row) || r.lacksValue(row, used)) return false;
     const isAbove = !!header && row.number < header.number;
     if (isAbove && filled(row) === 1 && filled(header) > 1 && !r.isKept(row))
       return r.leave(row, "title", "it is a title above the header");
@@ -72,6 +74,7 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
       return r.leave(row, "header", "it repeats the header");
     if (BYE.test(name) && r.game.method === "bracket" && !r.isKept(row))
       return r.leave(row, "bye", "the draw gives the byes");
+    if (weight === 0 && r.joined.has(row.number) && !r.former) return r.admits(row, "cells", IS_JOINED);
     if (weight === 0) return r.leave(row, "zero", "it has no tickets");
     const fault = name === "" ? "is empty" : /^name$/i.test(name) ? "is a column's title" : unprintable(name);
     if (fault) return r.admits(row, "name", `the name ${fault}`);
@@ -81,9 +84,10 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
       return r.admits(row, "weight", `${quote(row.cells[tickets])} is no whole number of tickets`);
     if (r.looks.has(row, tickets, DATE))
       return r.admits(row, "weight", "it has a date for its tickets", `it has ${weight} tickets`);
+    if (!r.former && !["", columns.unit].includes(cutUnit(row.cells[tickets])[1]))
+      return r.admits(row, "weight", "its tickets have a unit of their own", `it has ${weight} tickets`);
     if (isAbove) return r.admits(row, "title", "it stands above the header", KEEP);
-    if (r.joined.has(row.number))
-      return r.admits(row, "cells", "its lines look like rows that a stray quote has joined", "it is one entrant");
+    if (r.joined.has(row.number)) return r.admits(row, "cells", IS_JOINED, "it is one entrant");
     if (names.some((i) => isError(row.cells[i] ?? "")))
       return r.admits(row, "error", "a spreadsheet's error stands for the name", KEEP);
     if (sums.has(row) || TOTAL.test(name)) return r.admits(row, "sum", "it may be a sum of other rows", KEEP);
@@ -95,22 +99,11 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
   const candidates: Candidate[] = [];
   for (const source of body) {
     const name = nameOf(source);
-    const weight = tickets < 0 ? 1 : numberIn(source.cells[tickets] ?? "", r.answers.decimal);
+    const weight = tickets < 0 ? 1 : ticketsIn(source.cells[tickets], r);
     if (counts(source, name, weight)) candidates.push({ row: source.number, name, weight: weight || 1, source });
   }
+  askEnd(columns, candidates.at(-1)?.source, r);
   return candidates;
-}
-
-/** Pairs each candidate whose name came before with the first that had it. */
-function repeatsIn(candidates: Candidate[], ignoreCase: boolean): Map<Candidate, Candidate> {
-  const [firsts, repeats] = [new Map<string, Candidate>(), new Map<Candidate, Candidate>()];
-  for (const candidate of candidates) {
-    const keys = keysOf(candidate.name, ignoreCase);
-    const first = firsts.get(keys[0]) ?? (keys.length > 1 ? firsts.get(keys[1]) : undefined);
-    if (first) repeats.set(candidate, first);
-    else for (const key of keys) firsts.set(key, candidate);
-  }
-  return repeats;
 }
 
 function withoutRepeats(candidates: Candidate[], r: Reading): Candidate[] {
@@ -127,10 +120,10 @@ function withoutRepeats(candidates: Candidate[], r: Reading): Candidate[] {
         answer === "add" ? `its tickets are added to row ${first.row}` : `it repeats row ${first.row}`,
       );
     }
-  } else {
+  } else if (!r.doubts.some(({ kind }) => kind === "names")) {
+    // Which names repeat is open until it is known what a name is.
     const options: Option[] = [{ label: "only the first row of each name counts", answer: { repeats: "once" } }];
-    if (["winners", "sample"].includes(r.game.method ?? "winners"))
-      options.unshift({ label: "the tickets of a name's rows add up", answer: { repeats: "add" } });
+    if (weighs(r)) options.unshift({ label: "the tickets of a name's rows add up", answer: { repeats: "add" } });
     if (repeatsIn(candidates, false).size === 0)
       options.push({ label: "they are different entrants", answer: { repeats: "apart" } });
     const pairs = [...repeats].map(

@@ -18,7 +18,7 @@ import {
 } from "./reading.js";
 import { sourceHash } from "./source.js";
 import { MAX_BYTES, readText, textIn } from "./table.js";
-import { isWorkbook, readSheet } from "./workbook.js";
+import { isWorkbook, noteUnseen, readSheet } from "./workbook.js";
 
 export interface Imported {
   /** Every open question. While there is one there is no `file`, and the rest is only supposed. */
@@ -28,6 +28,10 @@ export interface Imported {
   readonly layout: Layout;
   readonly entrants: readonly Readonly<Entry>[];
   readonly leftOut: readonly LeftOut[];
+  /** The rows that were in doubt and count. */
+  readonly kept: readonly LeftOut[];
+  /** What counts though a workbook does not show it. */
+  readonly hidden: readonly string[];
   /** Each column's title, or its number in words. */
   readonly columns: readonly string[];
   /** How the file was read, as answers and in words. */
@@ -57,11 +61,11 @@ function describe({ titles, names, tickets, seed }: Columns): string {
   );
 }
 
-async function rowsIn(source: Source, r: Reading): Promise<{ rows?: Row[]; isTable: boolean }> {
+function rowsIn(source: Source, r: Reading): { rows?: Row[]; isTable: boolean } {
   const size = typeof source === "string" ? source.length : source.bytes.length;
   check(size <= MAX_BYTES, "the file is larger than 128 MiB");
   if (typeof source !== "string" && isWorkbook(source.bytes))
-    return { rows: await readSheet(source.bytes, r), isTable: true };
+    return { rows: readSheet(source.bytes, r), isTable: true };
   const { separator = NONE, names = [], tickets = NONE } = r.answers;
   const isNamed = typeof source !== "string" && /\.[ct]sv$/i.test(source.name);
   const isTable =
@@ -77,9 +81,13 @@ export const isOfBets = ({ method }: Game) => method === "integers" || method ==
  * It throws if no answer can help.
  */
 export async function importList(source: Source, answers: Answers = {}, game: Game = {}): Promise<Imported> {
+  return importBy(false, source, answers, game);
+}
+
+export function importBy(former: boolean, source: Source, answers: Answers, game: Game): Imported {
   const isBets = isOfBets(game);
-  const r = new Reading(isBets ? { ...answers, separator: NONE } : answers, game);
-  const { rows, isTable } = await rowsIn(source, r);
+  const r = new Reading(isBets ? { ...answers, separator: NONE } : answers, game, former);
+  const { rows, isTable } = rowsIn(source, r);
   check(!rows || rows.length > 0, "the list has no entrants");
   const missing = [...(answers.keep ?? []), ...(answers.drop ?? [])];
   if (rows && missing.length > 0) {
@@ -90,6 +98,10 @@ export async function importList(source: Source, answers: Answers = {}, game: Ga
   const entrants = columns ? entrantsIn(columns, r) : betsIn(rows ?? [], r);
   const isSettled = r.doubts.length === 0;
   check(!isSettled || entrants.length > 0, "the list has no entrants");
+  const isUsed = (i: number) =>
+    columns
+      ? [...columns.names, columns.tickets, columns.seed].includes(i)
+      : rows!.some(({ cells }) => i < cells.length);
   return {
     doubts: r.doubts,
     file: isSettled ? fileOf(entrants, isBets) : undefined,
@@ -98,6 +110,8 @@ export async function importList(source: Source, answers: Answers = {}, game: Ga
       source: isSettled ? sourceHash(rows!, columns, r) : undefined,
     }),
     entrants,
+    hidden: noteUnseen(r, isUsed), // after the hash, which the rows that it records must not change
+    kept: r.kept,
     leftOut: r.leftOut.sort((a, b) => a.row - b.row),
     columns: columns?.titles ?? [],
     reading: r.settled,

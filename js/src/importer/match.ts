@@ -5,16 +5,18 @@ import { List } from "../draw/list.js";
 import { layoutHash, type Plan, type Rules } from "../draw/plan.js";
 import { TallyglassError } from "../errors.js";
 import type { Claim } from "../registry/claim.js";
-import { type Imported, importList, isOfBets } from "./import.js";
+import { EDGE } from "./edges.js";
+import { importBy, type Imported, isOfBets } from "./import.js";
 import { type Answers, NONE, type Source, withAnswer } from "./reading.js";
 
 /** The search ends after so many imports, or so many bytes in all, which take a few seconds. */
 const [MOST_TRIES, MOST_BYTES, LEAST_TRIES] = [3000, 30_000_000, 12];
 
 /** Every way to answer the first doubt. Rows in doubt are mostly all dropped or all kept, so those come first. */
-function* answersTo({ doubts }: Imported): Generator<Answers> {
+function* answersTo({ doubts }: Imported, { rest }: Answers): Generator<Answers> {
   const ofRow = (i: number) => !!doubts[i].options[0].answer.drop;
   const general = doubts.find((_, i) => !ofRow(i));
+  if (!general && rest) return yield { drop: doubts.map(({ rows }) => rows[0]) }; // these cannot be kept
   if (!general && doubts[0].kind !== "header") yield* [{ rest: "drop" }, { rest: "keep" }];
   for (const { answer } of (general ?? doubts[0]).options) yield answer;
 }
@@ -28,45 +30,70 @@ function* choicesAmong({ columns }: Imported): Generator<Answers> {
   }
 }
 
-/**
- * A plan does not hold its organiser's answers, so this tries them. Anybody can add a row that some answer leaves out,
- * so a checker must also ask `isBoundBy`. It gives nothing for a plan of a file that was not imported.
- */
-export async function matchImport(source: Source, rules: Rules): Promise<Imported | undefined> {
-  const { entrants: planned } = rules;
-  const isPlain = planned && (!("format" in planned) || readAlike(planned as never, PLAIN));
-  if (!planned || !(isPlain || isOfBets(rules))) return undefined;
+/** The first and last entrants that an organiser may have left out on being shown them. */
+function* endsOf({ entrants }: Imported, { count, weight }: NonNullable<Rules["entrants"]>): Generator<Answers> {
+  const surplus = entrants.length - count;
+  if (surplus > 2 * EDGE) return;
+  const sorted = [...entrants].sort((a, b) => a.row - b.row);
+  for (let top = 0; top <= surplus; top++) {
+    const ends = [...sorted.slice(0, top), ...sorted.slice(count + top)];
+    if (weightOf(entrants) - weightOf(ends) === weight) yield { drop: ends.map(({ row }) => row) };
+  }
+}
+
+const weightOf = (entrants: Imported["entrants"]) => entrants.reduce((sum, entrant) => sum + entrant.weight, 0);
+
+type Binder = Pick<Plan, "entrants"> | Pick<Claim, "layout">;
+
+function searchBy(former: boolean, source: Source, rules: Rules, by: Binder): Imported | undefined {
+  const planned = rules.entrants!;
   const size = typeof source === "string" ? source.length : source.bytes.length;
   let tries = Math.max(LEAST_TRIES, Math.min(MOST_TRIES, Math.floor(MOST_BYTES / (size + 1))));
   let first: Imported | undefined;
-  const search = async (answers: Answers): Promise<Imported | undefined> => {
+  // With `mustBind`, the answers leave out a row that may have been added since, so only the plan's own file will do.
+  const search = (answers: Answers, mustBind: boolean): Imported | undefined => {
     if (tries-- <= 0) return undefined;
-    const found = await importList(source, answers, rules).catch((error) => {
-      if (!(error instanceof TallyglassError)) throw error;
-    });
-    if (!found) return undefined;
-    if (!first?.columns.length) first = found;
-    if (found.file) {
-      const weight = found.entrants.reduce((sum, entrant) => sum + entrant.weight, 0);
-      const isAlike = found.entrants.length === planned.count && weight === planned.weight;
-      return isAlike && new List(found.file, found.layout).root === planned.root ? found : undefined;
+    let found: Imported;
+    try {
+      found = importBy(former, source, answers, rules);
+    } catch (error) {
+      if (error instanceof TallyglassError) return undefined;
+      throw error;
     }
-    // A bet that was added to a file must not pass as one that its organiser left out.
-    if (found.doubts[0].kind !== "header" && found.doubts.some(({ kind }) => kind === "bet"))
-      return answers.rest ? undefined : search({ ...answers, rest: "keep" });
-    if (answers.rest && found.doubts.every(({ options }) => options[0].answer.drop))
-      return search({ ...answers, drop: [...(answers.drop ?? []), ...found.doubts.map(({ rows }) => rows[0])] });
-    for (const answer of answersTo(found)) {
-      const matched = await search(withAnswer(answers, answer));
+    if (!first?.columns.length) first = found;
+    const { file, entrants, doubts, layout } = found;
+    if (file && (former || entrants.length <= planned.count)) {
+      const isAlike = weightOf(entrants) === planned.weight && (!mustBind || isBoundBy(found, by));
+      return isAlike && new List(file, layout).root === planned.root ? found : undefined;
+    }
+    const isOfBet = doubts[0]?.kind !== "header" && doubts.some(({ kind }) => kind === "bet");
+    for (const more of file ? endsOf(found, planned) : answersTo(found, answers)) {
+      const drops = (!!file || isOfBet) && (more.rest === "drop" || !!more.drop);
+      const matched = search(withAnswer(answers, more), mustBind || drops);
       if (matched) return matched;
     }
   };
-  let matched = await search({});
+  let matched = search({}, false);
   for (const choice of first ? choicesAmong(first) : []) {
     if (matched || tries <= 0) break;
-    matched = await search(choice);
+    matched = search(choice, false);
   }
   return matched;
+}
+
+/**
+ * A plan does not hold its organiser's answers, so this tries them. Anybody can add a row that some answer leaves out,
+ * so a checker must also ask `isBoundBy`. It gives nothing for a plan of a file that was not imported. If the rules
+ * come from a claim, give that too.
+ */
+export async function matchImport(source: Source, rules: Rules, by = rules as Binder): Promise<Imported | undefined> {
+  const { entrants: planned } = rules;
+  const isPlain = planned && (!("format" in planned) || readAlike(planned as never, PLAIN));
+  if (!planned || !(isPlain || isOfBets(rules))) return undefined;
+  const found = searchBy(false, source, rules, by);
+  if (found && isBoundBy(found, by)) return found;
+  const former = searchBy(true, source, rules, by);
+  return former && isBoundBy(former, by) ? former : (found ?? former);
 }
 
 /**

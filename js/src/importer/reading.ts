@@ -1,7 +1,8 @@
 // What an import is given, and what it keeps while it reads.
 import type { Rules } from "../draw/plan.js";
 import { quote } from "../json.js";
-import { Looks } from "./looks.js";
+import { Looks, UNREAD } from "./looks.js";
+import type { Grid } from "./sheet.js";
 
 /** A file, or text that was pasted. */
 export type Source = { readonly name: string; readonly bytes: Uint8Array } | string;
@@ -69,6 +70,7 @@ export interface Entry {
 }
 
 export const NONE = "none";
+export const AN_ENTRANT = "it is an entrant";
 
 export function withAnswer(answers: Answers, answer: Answers): Answers {
   const rows = (own: number[] = [], added: number[] = [], taken: number[] = []) =>
@@ -82,10 +84,12 @@ export const textOf = (row: Row) => row.cells.filter(Boolean).join(" | ");
 export class Reading {
   readonly doubts: Doubt[] = [];
   readonly leftOut: LeftOut[] = [];
+  readonly kept: LeftOut[] = [];
   /** The answers, with what the file itself settled, and what is supposed for the time being. */
   readonly settled: Answers;
+  grid?: Grid;
   looks = new Looks();
-  /** The rows whose every line could be a row. */
+  /** The rows whose lines could be rows. */
   readonly joined = new Set<number>();
   /** The rows of a workbook's other sheets. */
   elsewhere: Row[] = [];
@@ -95,6 +99,11 @@ export class Reading {
   constructor(
     readonly answers: Answers,
     readonly game: Game,
+    /**
+     * This is for checking the plans of the first release that imported. It read cells as they are stored, judged
+     * columns by a sample, and asked less.
+     */
+    readonly former: boolean,
   ) {
     this.settled = { ...answers };
     [this.#keep, this.#drop] = [new Set(answers.keep), new Set(answers.drop)];
@@ -113,15 +122,28 @@ export class Reading {
     return this.#keep.has(row.number);
   }
 
+  isDropped(row: Row): boolean {
+    return this.#drop.has(row.number);
+  }
+
   /** Leaves the row out if the organiser has said so, or cannot see it and has yet to say. */
   drops(row: Row): boolean {
     if (this.#drop.has(row.number)) return !this.leave(row, "dropped", "you left it out");
-    return this.looks.hidden.has(row.number) && !this.admits(row, "hidden", "the workbook hides it", "it counts");
+    return this.looks.hiddenRows.has(row.number) && !this.admits(row, "hidden", "the workbook hides it", "it counts");
+  }
+
+  /** Puts a row in doubt if one of these cells cannot be read. Such a row cannot count. */
+  lacksValue(row: Row, columns: number[]): boolean {
+    const why = "a formula has no stored value, so open the workbook in a spreadsheet, recalculate it and save it";
+    return !this.former && columns.some((i) => this.looks.has(row, i, UNREAD)) && !this.admits(row, "formula", why);
   }
 
   /** Whether a doubtful row counts. Unless the organiser has said, it asks. With no `keeping` it cannot count. */
   admits(row: Row, kind: string, why: string, keeping?: string): boolean {
-    if (keeping && (this.isKept(row) || this.answers.rest === "keep")) return true;
+    if (keeping && (this.isKept(row) || this.answers.rest === "keep")) {
+      this.kept.push({ row: row.number, text: textOf(row), kind, why });
+      return true;
+    }
     if (this.answers.rest === "drop") return this.leave(row, kind, why);
     const options: Option[] = [{ label: "leave it out", answer: { drop: [row.number] } }];
     if (keeping) options.push({ label: keeping, answer: { keep: [row.number] } });

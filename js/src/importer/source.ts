@@ -1,8 +1,9 @@
 // Binds all that an import leaves out.
 import { hash, toHex, utf8 } from "../bytes.js";
-import { type Columns, isTitle } from "./columns.js";
+import type { Columns } from "./columns.js";
 import type { LeftOut, Reading, Row } from "./reading.js";
 import { NAMES_SEPARATOR } from "./table.js";
+import { isTitle } from "./titles.js";
 
 /** Whether a row can name nobody. */
 const isSyntax = ({ kind, why, text }: LeftOut) =>
@@ -19,5 +20,6 @@ export function sourceHash(rows: Row[], columns: Columns | undefined, r: Reading
   if (!(columns && leavesCellsOut(columns)) && r.elsewhere.length === 0 && r.leftOut.every(isSyntax)) return undefined;
   // A tidy cell has no tab or line break.
   const bytesOf = (part: Row[]) => utf8(part.map(({ cells }) => `${cells.join("\t")}\t\n`).join("") + "\n");
-  return toHex(hash("source", bytesOf(rows), bytesOf(r.elsewhere)));
+  // No change to how cells are shown can alter those that are stored.
+  return toHex(hash("source", bytesOf(r.grid?.stored ?? rows), bytesOf(r.elsewhere)));
 }

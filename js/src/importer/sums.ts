@@ -40,19 +40,20 @@ function linksIn(values: number[], gaps: Set<number>): Link[] {
 
 const total = (values: number[]) => values.reduce((sum, value) => sum + value, 0);
 
-/** The sums that follow their groups, if chance explains them badly. */
-function closingSums(values: number[], gaps: Set<number>): number[] {
+/** The sums that follow their groups, if chance explains them badly. Rows may follow a lone small one only if `mayLead` says so. */
+function closingSums(values: number[], gaps: Set<number>, mayLead: (link: Link) => boolean): number[] {
   const [links, all] = [linksIn(values, gaps), total(values)];
   if (links.length === 0) return [];
   const places = new Set(links.map((link) => link.at));
   const ordinary = new Set(values.filter((_, at) => !places.has(at)));
   const largest = [...ordinary].reduce((a, b) => Math.max(a, b), 0);
-  const isStriking = ({ at, size, groups, rooted, most }: Link) => {
+  const isStriking = (link: Link) => {
+    const { at, size, groups, rooted, most } = link;
     const value = values[at];
     const rest = values.length - at <= 3 ? values.slice(at + 1) : undefined;
     // Subtotals fill the whole list, but for totals after them.
     if (rooted && groups >= 2 && most >= LEAST && rest?.every((other) => 2 * other >= all - total(rest))) return true;
-    const isSlight = value < 10 && groups < 2 && !rest;
+    const isSlight = value < 10 && groups < 2 && (!rest || (rest.length > 0 && !mayLead(link)));
     if (size < 2 || value < LEAST || isSlight || ordinary.has(value)) return false;
     const isLarge = value >= 30 || (value >= 10 && (groups >= 2 || value > largest));
     return size >= 5 || isLarge || (value > largest && (size >= 3 || rest?.length === 0));
@@ -98,7 +99,7 @@ function summaries(amounts: number[], scale: number): number[] {
 }
 
 /** The places of the amounts that may be sums of others. `apart` says which rows follow an empty one. */
-export function findSums(amounts: number[], apart: (place: number) => boolean): Set<number> {
+export function findSums(amounts: number[], apart: (place: number) => boolean, former: boolean): Set<number> {
   const scale = amounts.some((amount) => amount > Math.floor(amount)) ? 100 : 1;
   const found = new Set<number>();
   // Once subtotals are taken out, the sums of those show.
@@ -111,8 +112,15 @@ export function findSums(amounts: number[], apart: (place: number) => boolean): 
     if (2 * gaps.length >= places.length) gaps.length = 0;
     const [n, all] = [values.length, total(values)];
     const upwards = [...values].reverse();
-    const down = [closingSums(values, new Set(gaps)), closingMultiples(values)].flat();
-    const up = [closingSums(upwards, new Set(gaps.map((at) => n - at))), closingMultiples(upwards)].flat();
+    // A footer may follow the total of all the rows. Nothing else explains rows beyond a small sum.
+    const down = [
+      closingSums(values, new Set(gaps), ({ before }) => former || !before),
+      closingMultiples(values),
+    ].flat();
+    const up = [
+      closingSums(upwards, new Set(gaps.map((at) => n - at)), () => former),
+      closingMultiples(upwards),
+    ].flat();
     const half = n >= 5 && all >= 2 * LEAST ? values.indexOf(all / 2) : -1; // a total that was sorted in among the rest
     for (const at of down.length > 0 ? down : up.map((at) => n - 1 - at)) found.add(places[at]);
     if (half >= 0) found.add(places[half]);

@@ -5,12 +5,13 @@ import { fromUTF8 } from "../bytes.js";
 import { check, invalid } from "../errors.js";
 import { quote } from "../json.js";
 import { tidy } from "./cells.js";
-import { isTitle } from "./columns.js";
 import { NONE, type Reading, type Row } from "./reading.js";
+import { isTitle } from "./titles.js";
 
 export const NAMES_SEPARATOR = "it names the separator";
 export const MAX_BYTES = 128 << 20;
 export const MAX_CELLS = 10_000_000;
+export const MAX_COLUMNS = 1000;
 export const TOO_MANY_CELLS = "the file has more than 10,000,000 cells";
 
 const ENCODINGS = "windows-1252 windows-1250 windows-1251 macintosh shift_jis gb18030 big5 euc-kr".split(" ");
@@ -18,11 +19,13 @@ export const SEPARATORS = ["\t", ";", ",", "|"];
 
 const MARKS: Record<string, string> = { "255,254": "utf-16le", "254,255": "utf-16be", "239,187,191": "utf-8" };
 
-function decode(bytes: Uint8Array, encoding: string): string {
+function decode(bytes: Uint8Array, encoding: string, former = false): string {
   const marked = MARKS[bytes.subarray(0, 2).join()] ?? MARKS[bytes.subarray(0, 3).join()];
   try {
     const decoder = new TextDecoder(marked ?? encoding);
-    return decoder.decode(bytes, { stream: true }) + decoder.decode(); // in one piece, Node 20 misreads windows-1252
+    const text = decoder.decode(bytes, { stream: true }) + decoder.decode(); // in one piece, Node 20 misreads windows-1252
+    // A byte that such an encoding lacks comes as a control character here, and as U+FFFD in Go.
+    return /^(windows|iso-8859)-/.test(decoder.encoding) && !former ? text.replace(/[\x80-\x9f]/g, "\ufffd") : text;
   } catch {
     throw invalid(`there is no encoding ${quote(encoding)}`);
   }
@@ -30,7 +33,7 @@ function decode(bytes: Uint8Array, encoding: string): string {
 
 /** Returns nothing if the organiser has yet to name the encoding. */
 export function textIn(bytes: Uint8Array, r: Reading): string | undefined {
-  const text = decode(bytes, r.answers.encoding ?? "utf-8");
+  const text = decode(bytes, r.answers.encoding ?? "utf-8", r.former);
   check(
     !text.includes("\0") && !/^(\{\\rtf|%PDF|<\?xml|<!doctype|<html)/i.test(text),
     'this is no plain text and no .xlsx workbook; save it as "CSV UTF-8", or as .xlsx with no password',
@@ -56,13 +59,15 @@ export function textIn(bytes: Uint8Array, r: Reading): string | undefined {
   );
 }
 
-export function rowsOf(records: string[][]): Row[] {
+/** It takes tidy cells, and skips an empty row. */
+export function addRow(rows: Row[], number: number, cells: string[]): void {
+  while (cells.at(-1) === "") cells.pop();
+  if (cells.length > 0) rows.push({ number, cells });
+}
+
+function rowsOf(records: string[][]): Row[] {
   const rows: Row[] = [];
-  records.forEach((record, i) => {
-    const cells = record.map(tidy);
-    while (cells.at(-1) === "") cells.pop();
-    if (cells.length > 0) rows.push({ number: i + 1, cells });
-  });
+  records.forEach((record, i) => addRow(rows, i + 1, record.map(tidy)));
   return rows;
 }
 
@@ -76,20 +81,33 @@ function separatorOf(text: string, isTable: boolean, r: Reading): string {
     .filter(tidy);
   const count = (sign: string) => lines.filter((line) => line.trim().includes(sign)).length;
   const best = SEPARATORS.reduce((best, next) => (count(next) > count(best) ? next : best));
-  if (count(best) === 0) return isTable ? "," : NONE;
+  if (count(best) === 0) return unlessCounted(text, isTable ? "," : NONE, r);
   const cut = start.map((line) => line.split(best).map((cell) => tidy(cell.replaceAll('"', ""))));
   if (isTable || best === "\t" || cut.slice(0, 20).some((cells) => cells.length > 1 && cells.some(isTitle)))
     return best;
   const numbered = cut.findIndex((cells) => cells.length > 1 && /^\d+$/.test(cells.at(-1)!));
-  if (numbered < 0 && 2 * count(best) <= lines.length) return NONE;
+  if (numbered < 0 && 2 * count(best) <= lines.length) return unlessCounted(text, NONE, r);
   const at = numbered >= 0 ? numbered : cut.findIndex((cells) => cells.length > 1);
+  return askSeparator(at + 1, start[at], best, r);
+}
+
+/** Gives the separator that the first lines suggest, but asks if any line ends in another and a number. */
+function unlessCounted(text: string, separator: string, r: Reading): string {
+  const signs = SEPARATORS.filter((sign) => sign !== separator).join("");
+  const found = !r.former && new RegExp(`[^\n]([${signs}]) *\\d+ *(?=\n|$)`).exec(text);
+  if (!found) return separator;
+  const lines = text.slice(0, found.index + found[0].length).split("\n");
+  return askSeparator(lines.length, lines.at(-1)!, found[1], r);
+}
+
+function askSeparator(row: number, line: string, sign: string, r: Reading): string {
   r.ask(
     "separator",
-    `row ${at + 1}, ${quote(start[at])}: it may be one name, or a row of a table`,
-    [at + 1],
+    `row ${row}, ${quote(line)}: it may be one name, or a row of a table`,
+    [row],
     [
       { label: "each whole line is a name", answer: { separator: NONE } },
-      { label: `${quote(best)} stands between columns`, answer: { separator: best } },
+      { label: `${quote(sign)} stands between columns`, answer: { separator: sign } },
     ],
   );
   return NONE;
@@ -104,10 +122,16 @@ function unpadded(text: string, sign: string): string {
 }
 
 /** Finds the rows that two stray quotes, such as ditto marks, have made one. */
-function isJoined(cells: string[], separator: string): boolean {
+function isJoined(cells: string[], separator: string, { former }: Reading): boolean {
   if (!cells.some((cell) => cell.includes("\n"))) return false;
   const lines = cells.join(separator).split("\n");
-  return lines.length + cells.length > 3 && lines.every((line) => line.split(separator).length === cells.length);
+  const isRow = (line: string) => line.split(separator).length === cells.length;
+  const isLong = lines.length + cells.length > 3;
+  if (former) return isLong && lines.every(isRow);
+  // Each ditto mark was all of its cell.
+  const ends = new RegExp(`^ *[${separator}\n].*[${separator}\n] *$`, "s");
+  if (cells.some((cell) => cell.includes("\n") && cell.includes(separator) && ends.test(cell))) return true;
+  return isLong && (lines.filter(isRow).length >= 2 || lines.slice(1, -1).some(isRow));
 }
 
 export function readText(source: string, isTable: boolean, r: Reading): Row[] {
@@ -131,6 +155,6 @@ export function readText(source: string, isTable: boolean, r: Reading): Row[] {
     newline: "\n",
   });
   check(!errors[0], `row ${errors[0]?.row + 1}: a quote is not closed, or text follows it`);
-  data.forEach((cells, i) => isJoined(cells, separator) && r.joined.add(i + 1));
+  data.forEach((cells, i) => isJoined(cells, separator, r) && r.joined.add(i + 1));
   return rowsOf(data);
 }
