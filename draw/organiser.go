@@ -63,10 +63,12 @@ type Terms struct {
 
 // Soonest returns the closing time for a list that is ready now. An earlier one would not bring the draw
 // forward, because the blocks of the next lookahead are made already. It would only leave less time to publish the ID.
+// However short the lookahead, it leaves three blocks to register the plan in, and 15 seconds.
 func Soonest(chain *beacon.Chain, now time.Time) time.Time {
 	closes := now.Add(chain.Lookahead()).Truncate(time.Minute)
-	if !closes.After(now) {
-		closes = closes.Add(time.Minute)
+	least := now.Add(max(15*time.Second, 3*time.Duration(chain.RoundsPerBlock())*chain.Period()))
+	if !closes.After(least) {
+		closes = least.Truncate(time.Minute).Add(time.Minute)
 	}
 	return closes.UTC()
 }

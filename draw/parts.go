@@ -47,6 +47,8 @@ type Answer struct {
 	Proved bool `json:"proved"`
 	// Signed reports that a withheld ticket has its organiser's signature, which shows who is to blame.
 	Signed bool `json:"signed,omitempty"`
+	// Forged says what is false in the ticket's file, if its signature or its path is. That changes no status.
+	Forged string `json:"-"`
 	// Result is there if the ticket is drawn.
 	Result *Result `json:"result,omitempty"`
 	// Owed is the only result that a withheld ticket can have. So hiding a path hides nothing from its holder.
@@ -137,6 +139,11 @@ func (p *Parts) Answer(q Query, round *beacon.Round) (*Answer, error) {
 		}
 	}
 	a.Signed = a.Status == Withheld && t != nil && t.Batch != nil && t.signs(leaf)
+	if t != nil && t.Signature != nil && !t.signs(leaf) {
+		a.Forged = "its signature is not its organiser's"
+	} else if t != nil && len(t.Path) > 0 && a.Round != 0 && !a.Proved {
+		a.Forged = "its path does not lead to the batch that was registered"
+	}
 	return a, nil
 }
 

@@ -295,6 +295,9 @@ func TestEveryTrickWithTicketsGetsItsAnswer(t *testing.T) {
 	if !reflect.DeepEqual(hidden.Owed, drawn.Result) || !hidden.Signed || f.answer("another's signature").Signed {
 		t.Errorf("a withheld ticket must show its result and who owes it: %+v", hidden)
 	}
+	if drawn.Forged+hidden.Forged != "" || f.answer("another's signature").Forged == "" || f.answer("another leaf's path").Forged == "" {
+		t.Error("just the files with a false signature or path must be called forged")
+	}
 	if reflect.DeepEqual(drawn.Result, f.answer("the same plan at another position").Result) {
 		t.Error("two positions have one result")
 	}

@@ -231,10 +231,10 @@ func TestARoundAfterTheChainsLastMakesADrawVoid(t *testing.T) {
 	}
 }
 
-func TestTheSoonestClosingTimeIsNeverPast(t *testing.T) {
+func TestTheSoonestClosingTimeLeavesTimeToPublish(t *testing.T) {
 	f := theRegistry() // its lookahead is a minute
-	for _, after := range []time.Duration{0, time.Second, 59 * time.Second} {
-		if got := Soonest(f.chain, f.closes.Add(after)); !got.Equal(f.closes.Add(time.Minute)) {
+	for after, minutes := range map[time.Duration]time.Duration{0: 1, time.Second: 1, 45 * time.Second: 2, 59 * time.Second: 2} {
+		if got := Soonest(f.chain, f.closes.Add(after)); !got.Equal(f.closes.Add(minutes * time.Minute)) {
 			t.Errorf("%v after a whole minute, got %v", after, got)
 		}
 	}

@@ -1,6 +1,6 @@
 // Builds index.html, the whole page in one file. With --check, fails if the committed one is out of date.
 import { createHash } from "node:crypto";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 import { buildSync } from "esbuild";
 
@@ -21,8 +21,9 @@ const policy =
   `default-src 'none'; script-src ${pinned(script)} 'wasm-unsafe-eval'; style-src ${pinned(style)}; ` +
   `worker-src blob:; img-src data:; base-uri 'none'; form-action 'none'; connect-src http: https:`;
 
-const libraries = ["@noble/curves", "@noble/hashes", "fflate", "papaparse", "read-excel-file", "saxen", "worker-f"];
-const licences = libraries.map((name) => `${name}: ${readFileSync(`../js/node_modules/${name}/LICENSE`, "utf8")}`);
+const libraries = ["@noble/curves", "@noble/hashes", "fflate", "papaparse", "sax"];
+const licenceIn = (folder) => `${folder}/${readdirSync(folder).find((file) => file.startsWith("LICENSE"))}`;
+const licences = libraries.map((name) => `${name}: ${readFileSync(licenceIn(`../js/node_modules/${name}`), "utf8")}`);
 licences.push(readFileSync("../js/LICENSE-mcl", "utf8"));
 const parts = {
   "{{policy}}": policy,

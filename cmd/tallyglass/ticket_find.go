@@ -235,6 +235,8 @@ func (f *ticketFindFlags) printAnswer(w io.Writer, a *draw.Answer) error {
 
 func verdictOnTicket(a *draw.Answer) error {
 	switch {
+	case a.Forged != "":
+		return invalid{fmt.Errorf("the ticket's file is false: %s", a.Forged)}
 	case a.Status == draw.Void:
 		return invalid{fmt.Errorf("the ticket is void: %s", a.Why)}
 	case a.Status == draw.Withheld:

@@ -37,14 +37,23 @@ export function sayIdWasInTime() {
   });
 }
 
+/** Most tests play an organiser who agrees with the count and the ends of their list. */
+export function confirmLists() {
+  new MutationObserver(() => document.getElementById("confirm-list")?.click()).observe(document, {
+    childList: true,
+    subtree: true,
+  });
+}
+
 /**
  * Opens a page, without the moving bar, which takes much of a core to paint in software.
  * The test fails if it throws, breaks its policy, or asks any other server for anything. */
-export async function open(t, browser, url, { allowed = url, script, hadId = true, ...options } = {}) {
+export async function open(t, browser, url, { allowed = url, script, hadId = true, confirms = true, ...options } = {}) {
   const motion = browser.browserType().name() === "chromium" && { reducedMotion: "reduce" };
   const context = await browser.newContext({ locale: "en-GB", timezoneId: "Asia/Tokyo", ...motion, ...options });
   const page = await context.newPage();
   if (hadId) await page.addInitScript(sayIdWasInTime);
+  if (confirms) await context.addInitScript(confirmLists);
   if (script) await page.addInitScript(script);
   const faults = [];
   page.on("pageerror", ({ message }) => message.includes(SCREENSHOT_STYLE) || faults.push(message));

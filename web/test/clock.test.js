@@ -68,6 +68,19 @@ describe("a closing time", { timeout: 300_000, concurrency: 4 }, () => {
     assert.equal(await page.locator(".mine").count(), 0);
   });
 
+  test("that passes before the plan is registered is amber for its organiser too", async (t) => {
+    const mirror = Object.assign(await startLiar(t, net.mirrors[0].url), { swallow: 202 });
+    const page = await open(t, browser, mirror.url);
+    await page.setInputFiles("#entrants", LIST);
+    await page.fill("#title", "Late");
+    await page.click("#register");
+    const closes = closingTime(await page.inputValue(".mine [id^=id-]"));
+    await client.wait(client.roundAt(+closes + 5000));
+    mirror.swallow = undefined;
+    await page.reload();
+    await sees(page, ".mine .warn", "Registered, but after its closing time");
+  });
+
   // A clock and a mirror that are equally far behind look just like the past, until a stamp comes. A new chain has no such
   // past to replay, so the workers' answer about the time is replaced by what they would then give.
   test("that was false after all is red for its organiser, and green only on a reader's word", async (t) => {

@@ -80,7 +80,8 @@ function testsIn(brand, start) {
       await page.locator(".answers button").last().click();
       await answer(page, /add up/);
       await sees(page, "#reading", /^4 entrants, who hold 23 tickets/);
-      await sees(page, ".left-out", /6 rows.*#REF!.*ben.*Sold/);
+      await sees(page, ".left-out", /5 rows left out.*#REF!.*Sold/);
+      await sees(page, ".left-out", /1 row added.*ben/);
       await inspect(page, `${brand}-answered-phone`);
       assert.equal((await register(page, "Fair"))["fair-list.csv"], "name,weight\nAda,3\nBen,7\nDi,4\nEve,9\n");
 
@@ -126,6 +127,49 @@ function testsIn(brand, start) {
       assert.equal((await register(page, "Paste"))["paste-list.csv"], 'name,weight\nAda,1\n" =A1",1\n" @ben",1\n');
       await load(page, "broken.xlsx", workbook([["Name"]]).subarray(0, 99));
       await sees(page, "#reading .bad", "no sound .xlsx workbook");
+    });
+
+    test("has the organiser confirm the count and both ends, and leave either out", async (t) => {
+      const page = await visit(t, { ...PHONE, confirms: false });
+      await page.fill("#pasted", "Kerhon Jäsen\nAda Lee\nBen Wu\nCy Rao\nFine Elenco");
+      await sees(page, "#reading", /^5 entrants/);
+      await page.fill("#title", "Клуб");
+      await page.fill("#count", "4");
+      for (const [question, choice] of [
+        [/5 entrants.*Kerhon Jäsen.*Fine Elenco/, "#drop-first"],
+        [/4 entrants.*Ada Lee.*Fine Elenco/, "#drop-last"],
+        [/3 entrants.*Ada Lee.*Cy Rao.*last places stay empty/, "#confirm-list"],
+      ]) {
+        await page.click("#register");
+        await sees(page, "#planning", question);
+        assert.equal(await page.locator(".mine").count(), 0);
+        if (choice === "#drop-first") await inspect(page, `${brand}-confirm-phone`);
+        await page.click(choice);
+      }
+      await sees(page, ".mine summary", "Клуб");
+      const list = await page.evaluate(() => window.saved["клуб-list.csv"].text());
+      assert.equal(list, "name,weight\nAda Lee,1\nBen Wu,1\nCy Rao,1\n");
+    });
+
+    test("asks about a header under a title, and about a rival for the names or the tickets", async (t) => {
+      const page = await visit(t);
+      await load(page, "a.csv", "Spring Raffle 2027\nMember Name\nAda Lee\nBen Wu\nCy Rao\nTotal: 3\n");
+      await answer(page, /It holds titles/);
+      await answer(page, /Leave out all 2/);
+      await sees(page, "#reading", /^3 entrants/);
+      await load(page, "b.csv", "Nome;Cognome;Weight;Biglietti\nAda;Lee;61;1 biglietto\nAda;Wu;74;3 biglietti\n");
+      await answer(page, /"Nome".*with "Cognome"/);
+      await answer(page, /"Biglietti"/);
+      await sees(page, "#first-rows", "Ada Lee1Ada Wu3");
+      await load(
+        page,
+        "c.xlsx",
+        workbook([
+          ["Name", "Weight"],
+          ["Zoë", 2.9999999999999996],
+        ]),
+      );
+      await sees(page, "#first-rows", "Zoë3");
     });
 
     test("lets a column of weights be switched off", async (t) => {

@@ -88,7 +88,12 @@ function testsIn(brand, start) {
 
     test("registers the bets in another browser, proves each, and says how they did", async (t) => {
       const [organiser, drums] = [draw.Organiser.generate(), [{ count: 2, min: 1, max: 3, distinct: true }]];
-      const announced = organiser.plan(client.chain, { title: "Pairs", method: "drums", drums, closes: lastMinute() });
+      const announced = organiser.plan(client.chain, {
+        title: "Pairs",
+        method: "drums",
+        drums,
+        closes: new Date(+lastMinute() - 60_000),
+      });
       const [id, bets] = [draw.drawId(announced), ["T1 1 2", "T10 1 3", "T11 2 3"]];
       const page = await visit(t, url);
       await sees(page, "#chain", net.chain);
@@ -105,6 +110,7 @@ function testsIn(brand, start) {
       await page.click("#register");
       assert.equal(await page.inputValue("#mine [id^=id-]"), id);
       await page.locator("#announced details").waitFor({ state: "detached" });
+      await sees(page, "#my-draws [role=status]", /^RegisteredThe draw is on/);
 
       const file = await saved(page, "bets.txt");
       await page.goto(await page.inputValue("#mine [id^=link-]"));
@@ -184,7 +190,16 @@ function testsIn(brand, start) {
       await add("receipt.json", { ...receipt, result });
       await shows("good", "This draw checks out");
       await add("wrong-path.json", { ...receipt, path: other.path });
-      await shows("warn", "Not every file has been checked");
+      await shows("bad", /path does not lead.*wrong-path\.json/);
+      await page.locator("#files button").last().click();
+      await drop(page, {
+        "receipts.jsonl": [other, receipt, later].map((line) => `${JSON.stringify(line)}\n`).join(""),
+      });
+      await sees(page, "#files", "among others, checked");
+      await shows("good", "This draw checks out");
+      await add("wrong-signature.json", { ...receipt, signature: "00".repeat(64) });
+      await shows("bad", /signature.*wrong-signature\.json/);
+      await page.locator("#files button").last().click();
       await add("forged.json", { ...receipt, result: { winners: ["Mallory"] } });
       await shows("bad", /is false.*forged\.json/);
       await removeFiles(page);

@@ -45,7 +45,7 @@ describe("a verdict", { timeout: 300_000, concurrency: 4 }, () => {
   /** Holds a draw of one winner. `linkWith` gives its link, with a list or a file of proofs. */
   async function hold(list, format = "text", rules = { method: "winners", count: 1 }) {
     const [organiser, entrants] = [draw.Organiser.generate(), new draw.List(list, format)];
-    const plan = organiser.plan(client.chain, { ...rules, entrants, closes: lastMinute() });
+    const plan = organiser.plan(client.chain, { closes: lastMinute(), ...rules, entrants });
     const stamp = await client.register(organiser.sign(plan));
     const receipt = draw.run(client.chain, plan, await client.wait(stamp.round), entrants, { stamp });
     const pack = (text) => deflateSync(text).toString("base64url");
@@ -159,6 +159,87 @@ describe("a verdict", { timeout: 300_000, concurrency: 4 }, () => {
         );
       }
     }
+  });
+
+  const json = (files) => Object.fromEntries(Object.entries(files).map(([name, it]) => [name, JSON.stringify(it)]));
+
+  test("calls a draw that was registered late so by every route, and its list alone is not red", async (t) => {
+    const list = NAMES.join("\n");
+    const closes = new Date(+lastMinute() - 60_000);
+    await client.wait(12); // so that its block is begun after the chain's first round
+    const { plan, receipt } = await hold(list, "text", { method: "winners", count: 1, closes });
+    const page = await open(t, browser, url, { hadId: false });
+    await page.fill("#published", draw.drawId(plan));
+    await drop(page, { "list.txt": list });
+    await sees(page, "#verdict .warn", "Now add the receipt");
+    await drop(page, json({ "receipt.json": receipt }));
+    await sees(page, "#verdict .warn", "only after its closing time");
+    await page.press("#published", "Enter");
+    await sees(page, ".linked #verdict .warn", "only after its closing time");
+  });
+
+  test("holds a file of proofs to every other file, and searches them all", async (t) => {
+    const list = NAMES.join("\n");
+    const { plan, receipt, winner, address } = await hold(list);
+    const [full, forged] = [draw.hideList(plan, list), draw.hideList(plan, list)];
+    forged.entries[NAMES.indexOf(winner)].salt = "00".repeat(32);
+    const page = await open(t, browser, address);
+    await drop(page, json({ "forged.json": forged, "proof.json": draw.proveEntry(plan, list, winner) }));
+    await sees(page, "#verdict .bad", "That is in forged.json");
+    await removeFiles(page);
+    await drop(page, json({ "forged.json": forged, "receipt.json": receipt }));
+    await sees(page, "#verdict .bad", "Either the result or the file of proofs");
+    assert.doesNotMatch(await page.innerText("#files"), /refused|, checked/);
+    await removeFiles(page);
+    await drop(page, json({ "full.json": full, "few.json": draw.hideList(plan, list, { onlyDrawn: receipt.result }) }));
+    await sees(page, "#verdict .good", "This draw checks out");
+    await enter(
+      page,
+      "#entrant",
+      NAMES.find((name) => name !== winner),
+    );
+    await sees(page, ".hits", "was not drawn");
+  });
+
+  test("prints no row of a reader's file, and saves it under no public name", async (t) => {
+    const sheet = `Name,Phone\n${[...NAMES, ...NAMES].map((name) => `${name},07700 900${name.length}\n`).join("")}`;
+    const imported = await importList(sheet, { repeats: "add", tickets: "none" });
+    const { address, winner } = await hold(imported.file, imported.layout);
+    const page = await open(t, browser, address, { script: catchDownloads });
+    await drop(page, { "sheet.csv": sheet });
+    await sees(page, "#verdict .good", "This draw checks out");
+    assert.doesNotMatch(await page.innerText("#verdict"), /left out/);
+    const paper = await page.textContent("#record");
+    assert.match(paper, /4 rows added.*row 6, 7, 8, 9/);
+    assert.deepEqual(
+      [...NAMES, "07700 900"].filter((text) => paper.includes(text)),
+      [winner],
+    );
+    await page.click("#save-list");
+    while (await page.evaluate(() => Object.keys(window.saved).length === 0));
+    assert.match(await page.evaluate(() => Object.keys(window.saved)[0]), /keep-private/);
+  });
+
+  test("names a hidden row that counted", async (t) => {
+    const vectors = JSON.parse(readFileSync(new URL("../../docs/vectors/imports.json", import.meta.url)));
+    const { name, base64, answers } = vectors.find(({ name }) => name === "a hidden row that counts.xlsx");
+    const bytes = Buffer.from(base64, "base64");
+    const imported = await importList({ name, bytes }, answers);
+    const page = await open(t, browser, (await hold(imported.file, imported.layout)).address);
+    await page.setInputFiles("#list", file(name, bytes));
+    await sees(page, "#verdict", "hides something that counted: row 3");
+    await sees(page, ".left-out", /in the draw, though in doubt.*Bo.*hides it/);
+  });
+
+  test("gives for a time between two rounds the one that was still secret", async (t) => {
+    const page = await open(t, browser, url);
+    const { due } = await client.wait(3);
+    await sees(page, "#chain", net.chain);
+    await page.locator("#time").evaluate((input) => (input.step = "any"));
+    const time = new Date(Date.parse(due) - 500 + 9 * 3_600_000).toISOString().slice(0, -1);
+    await page.locator("#time").evaluate((input, time) => (input.value = time), time);
+    await page.press("#time", "Enter");
+    await sees(page, "#found-status", "Round 3 is verified");
   });
 
   test("keeps a forged receipt when the list follows it into the same box", async (t) => {

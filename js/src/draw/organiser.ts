@@ -28,7 +28,10 @@ export interface Schedule {
  */
 export function soonestClosing(chain: Chain, now = Date.now()): Date {
   const withinLookahead = Math.floor((now + lookaheadOf(chain.info, chain.committees)) / MINUTE);
-  return new Date(MINUTE * Math.max(withinLookahead, Math.floor(now / MINUTE) + 1));
+  // However short the lookahead, there must be time to register the plan, and to publish its ID.
+  const { cap, rounds_per_epoch, period_ms } = chain.info.genesis;
+  const least = now + Math.max(15_000, 3 * cap * rounds_per_epoch * period_ms);
+  return new Date(MINUTE * Math.max(withinLookahead, Math.floor(least / MINUTE) + 1));
 }
 
 /** An organiser's secret key. Only keyFile reveals it, so logging an Organiser is safe. */

@@ -11,7 +11,7 @@ import { fate, finder } from "./finder.js";
 import { hintAtList, introduce, placeInputs } from "./introduction.js";
 import { openChannel } from "./kept.js";
 import { clearRecord, writeRecord } from "./record.js";
-import { rowsLeftOut } from "./questions.js";
+import { rowsOnPaper, rowsOnScreen } from "./questions.js";
 import { result } from "./result.js";
 import { otherDraws } from "./ticket.js";
 import { clearFiles, failedFile, files, finish, makeWay, showFiles, startTray } from "./tray.js";
@@ -57,7 +57,7 @@ function actions(
   const entries = async () => save(await verifier!.run("allProofs", plan!), names.entries);
   const isOrganiser = link.private && listMatches && !hidden;
   const proofs = async () => save(await verifier!.run("proofsToSave", plan!), names.proofs);
-  const list = async () => save(await verifier!.run("listToSave"), names.list);
+  const list = async () => save(await verifier!.run("listToSave"), link.public ? names.list : names.privateList);
   const buttons = [
     print,
     winners,
@@ -154,7 +154,8 @@ function show(): void {
   const body = el(report.result?.bracket ? "div.report" : "div.report.pair", main, steps);
   body.classList.toggle("fair", fair);
   const facts = details(report, trustedChain(), files);
-  const write = (whole: Report) => writeRecord(whole, fair, [headline, steps, leftOut, facts]);
+  const imports = (!refused && report.imported) || [];
+  const write = (whole: Report) => writeRecord(whole, fair, [headline, steps, ...rowsOnPaper(imports), facts]);
   async function print() {
     write({ ...report!, result: await verifier!.run("wholeResult") });
     window.print();
@@ -165,7 +166,6 @@ function show(): void {
     report.failed &&
     (open.fragment || files.length > 0) &&
     button("id-alone", "Look up the ID alone", lookUpAlone);
-  const leftOut = rowsLeftOut(refused ? [] : (report.imported ?? []).flatMap(({ leftOut }) => leftOut));
   const vouch = () => {
     hadInTime = report!.id;
     show();
@@ -179,7 +179,7 @@ function show(): void {
     word,
     body,
     others,
-    leftOut,
+    ...rowsOnScreen(imports),
     ...(refused ? [alone && el("div.actions", alone)] : actions(report, print)),
     facts,
   );
@@ -226,7 +226,13 @@ async function examineFiles(): Promise<void> {
   awaitsMirror = isComparing();
   if (awaitsMirror) return;
   verifier = new Verifier();
-  report = await verifier.run("examine", files, info ? known() : trusted, remembered(trustedChain()));
+  report = await verifier.run(
+    "examine",
+    files,
+    info ? known() : trusted,
+    remembered(trustedChain()),
+    info && beacon.url,
+  );
   if (makeWay(report)) return examine();
   show();
 }

@@ -23,14 +23,18 @@ export const button = (id: string, label: string, onclick: () => void) =>
 
 /** The names under which a draw's files are saved, and asked for. */
 export function fileNames(id: string, plan?: Plan, format = plan?.entrants?.format) {
-  const name = plan?.registration?.name.replace(/[^\w-]+/g, "-").slice(0, 63) || `draw-${id.slice(0, 21)}`;
-  const list = `${name}-list.${format === "text" ? "txt" : "csv"}`;
+  // A plan's name has only the Latin letters of its title.
+  const words = /[^\P{L}\p{sc=Latin}]/u.test(plan?.title ?? "") ? plan!.title.toLowerCase() : plan?.registration?.name;
+  const name =
+    [...(words ?? "").replace(/[^\p{L}\p{M}\p{N}_-]+/gu, "-")].slice(0, 63).join("") || `draw-${id.slice(0, 21)}`;
+  const ending = format === "text" ? "txt" : "csv";
+  const list = `${name}-list.${ending}`;
   return {
     list,
     link: `${name}-link.txt`,
     // An organiser who chose Public by mistake has both files, and must not publish the wrong one.
     linkWithoutNames: `${name}-link-without-names.txt`,
-    privateList: plan?.drums ? `${name}-bets.txt` : `${name}-list-keep-private.csv`,
+    privateList: plan?.drums ? `${name}-bets.txt` : `${name}-list-keep-private.${ending}`,
     announced: `${name}-announced.json`,
     entries: `${name}-proofs-of-entry.jsonl`,
     classes: `${name}-bets-by-class.csv`,

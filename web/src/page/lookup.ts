@@ -103,7 +103,8 @@ export function startLookup(): void {
   byId("by-time").onsubmit = (event) => {
     event.preventDefault();
     const time = +new Date(byId<HTMLInputElement>("time").value);
-    find(({ genesis }) => Math.floor((time - genesis.genesis_unix_ms) / genesis.period_ms));
+    // The round before may have been public at that time.
+    find(({ genesis }) => Math.ceil((time - genesis.genesis_unix_ms) / genesis.period_ms));
   };
   const local = new Date(Date.now() - 60_000 * new Date().getTimezoneOffset());
   byId<HTMLInputElement>("time").value = local.toISOString().slice(0, 19);

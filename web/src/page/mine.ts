@@ -8,7 +8,7 @@ import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button, copyable, fileNames, save } from "./files.js";
 import { type Ended, forget, keep, keepEnding, type Kept, keptDraws, openChannel } from "./kept.js";
 import { Verifier } from "./verifier.js";
-import { describe, roughly, moment, number, sentence, timetable } from "./words.js";
+import { describe, hasBets, roughly, moment, number, sentence, timetable } from "./words.js";
 
 /** After this many blocks, a wait is no longer the usual one. */
 const USUAL_BLOCKS = 5;
@@ -32,8 +32,9 @@ const cannotRead = () =>
     "None of them is changed. Try reloading the page.",
   );
 
-function ended(id: string, { status, due, late }: Ended): HTMLElement {
-  if (late) {
+function ended({ id, plan, made, announced }: Kept, { status, due, late, after = 0 }: Ended): HTMLElement {
+  const isLotto = announced ?? (hasBets(JSON.parse(plan)) && made >= closingOf(id));
+  if (late && !isLotto) {
     const why = "The chain shows that this computer’s clock and this mirror were both behind. ";
     return notice(
       "bad",
@@ -48,6 +49,10 @@ function ended(id: string, { status, due, late }: Ended): HTMLElement {
       due! > earliestDraw(beacon.info, id) &&
       ` Those before ${moment(due!)} are void, since it came too late for them.`;
     return notice(missed ? "warn" : "plain", "Registered", "Its draws now come by themselves.", missed);
+  }
+  if (status === "registered" && !isLotto && beacon.info && after > earliestDraw(beacon.info, id)) {
+    const why = "Visitors are told that it is not shown to be fair, unless they say that they had its ID by then.";
+    return notice("warn", "Registered, but after its closing time", why, ` The draw is on ${moment(due!)}.`);
   }
   if (status === "registered") {
     return notice("plain", "Registered", `The draw is on ${moment(due!)}. You need not keep this page open.`);
@@ -184,7 +189,7 @@ async function register(draw: Kept, say: (status: Child) => void): Promise<void>
     // A clock that is slow still measures how long ago the plan was made.
     const ending = { ...proved, late: (proved.after ?? 0) - (Date.now() - draw.made) > closingOf(draw.id) };
     await keepEnding(draw, ending);
-    say(ended(draw.id, ending));
+    say(ended(draw, ending));
   } catch (error) {
     say(notice("bad", "This draw cannot be registered now", sentence((error as Error).message)));
   }
@@ -200,7 +205,7 @@ function show(draw: Kept): HTMLDetailsElement {
   if (unkept.has(draw.id)) shown.firstChild!.after(cannotKeep());
   byId("my-draws").prepend(shown);
   byId("mine").hidden = false;
-  if (draw.ending) say(ended(draw.id, draw.ending));
+  if (draw.ending) say(ended(draw, draw.ending));
   else if (beacon.info) register(draw, say);
   else say(notice("warn", "Not known to be registered", "This page goes on with it once its mirror answers."));
   return shown;

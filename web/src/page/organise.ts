@@ -8,7 +8,7 @@ import { button } from "./files.js";
 import { fitForm, game, input, isPrivate, listComes, readForm, startForm } from "./form.js";
 import { organiserKey, startKey } from "./key.js";
 import { addDraw, hasTwin } from "./mine.js";
-import { hasSource, isReading, loaded, read, startReading, take } from "./reading.js";
+import { confirmation, hasSource, isReading, loaded, read, startReading, take } from "./reading.js";
 import { runOnce, Verifier } from "./verifier.js";
 import { describe, duration, moment, sentence } from "./words.js";
 
@@ -23,6 +23,9 @@ let giveUp: (() => void) | undefined;
 let isDeferred = false;
 /** A plan is being made, which cannot be given up. */
 let busy = false;
+
+/** The import whose count and ends the organiser has confirmed. */
+let confirmed: typeof loaded;
 
 /** Another import would end the worker that holds the list. */
 function setBusy(now: boolean): void {
@@ -60,6 +63,18 @@ function askAboutTwin(): void {
     "It is under “Your draws”, below. Two draws for the same prizes would let you choose between their results.";
   const again = button("register-again", "Make a second draw all the same", () => busy || giveUp || submit(true));
   say(el("div", notice("warn", "You have made this draw already", why), el("div.actions", again)));
+}
+
+function askAboutList(): void {
+  const places = input("method").value === "winners" ? +input("count").value + +input("alternates").value : 0;
+  const shown = loaded;
+  const goOn = () => {
+    confirmed = shown;
+    byId("register").focus({ preventScroll: true });
+    submit();
+  };
+  say(confirmation(places, goOn));
+  byId("planning").scrollIntoView({ block: "nearest" });
 }
 
 async function makeDraw(url: string, twinIsMeant: boolean): Promise<void> {
@@ -145,6 +160,7 @@ function submit(twinIsMeant = false): void {
     byId("asked").focus();
     return void say(notice("warn", "First answer the questions about your list", "It cannot be mended afterwards."));
   }
+  if (loaded && confirmed !== loaded) return askAboutList();
   say(notice("busy", "Making the plan…"));
   makeDraw(url, twinIsMeant).catch(({ message }) => say(notice("bad", "This plan cannot be made", sentence(message))));
 }

@@ -1,5 +1,5 @@
 // What an import asks and what it left out: all of it, at once.
-import type { Answers, Doubt, LeftOut } from "../../../js/src/importer/index.js";
+import type { Answers, Doubt, Imported, LeftOut } from "../../../js/src/importer/index.js";
 import { type Child, el, name, scrolling } from "./dom.js";
 import { counted, number } from "./words.js";
 
@@ -36,7 +36,9 @@ function question({ text, options }: Doubt, give: (said: Said) => void): HTMLEle
 /** One answer for all the rows in doubt. It names those rows, so it can settle none that has not been shown. */
 function forAllRows(doubts: readonly Doubt[], give: (said: Said) => void): Child {
   const offers = (["drop", "keep"] as const).map((verb) => {
-    const rows = doubts.flatMap(({ options }) => options.flatMap(({ answer }) => answer[verb] ?? []));
+    const rows = doubts
+      .filter(({ kind }) => kind !== "end")
+      .flatMap(({ options }) => options.flatMap(({ answer }) => answer[verb] ?? []));
     const [all, about] = [`${counted(rows.length, "row")} in doubt`, `rows ${rows.join(", ")}`];
     const label = verb === "drop" ? `leave out all ${all}` : `keep all ${all} that can count`;
     return rows.length > 1 && choice(label, () => give({ about, label, answer: { [verb]: rows } }));
@@ -69,9 +71,35 @@ export function answersGiven(all: Said[], undo: (said: Said) => void): Child {
   return all.length > 0 && el("div.answers", el("h3", "Your answers"), el("ul.given", ...all.map(item)));
 }
 
-export function rowsLeftOut(rows: readonly LeftOut[]): Child {
-  if (rows.length === 0) return null;
-  const title = `${counted(rows.length, "row")} left out of the draw`;
+type Read = Pick<Imported, "leftOut" | "reading"> & Partial<Pick<Imported, "kept">>;
+
+/** What became of the rows that are not simply entrants. Those whose tickets were added up are in the draw. */
+export function fatesOfRows(imports: readonly Read[]) {
+  const picked = (isAdded: boolean) =>
+    imports.flatMap(({ leftOut, reading }) =>
+      leftOut.filter(({ kind }) => isAdded === (kind === "repeat" && reading.repeats === "add")),
+    );
+  return { out: picked(false), kept: imports.flatMap(({ kept = [] }) => kept), added: picked(true) };
+}
+
+function groupsOfRows(imports: readonly Read[]): [title: string, rows: LeftOut[]][] {
+  const words = {
+    out: "left out of the draw",
+    kept: "in the draw, though in doubt",
+    added: "added to another of the same name",
+  };
+  return Object.entries(fatesOfRows(imports))
+    .filter(([, rows]) => rows.length > 0)
+    .map(([fate, rows]) => [`${counted(rows.length, "row")} ${words[fate as keyof typeof words]}`, rows]);
+}
+
+export const rowsOnScreen = (imports: readonly Read[]) => groupsOfRows(imports).map((group) => listOfRows(...group));
+
+/** Paper is passed around, and a row may have a loser's name or anybody's address. So it gets only their numbers. */
+export const rowsOnPaper = (imports: readonly Read[]) =>
+  groupsOfRows(imports).map(([title, rows]) => el("p", `${title}: row ${rows.map(({ row }) => row).join(", ")}.`));
+
+function listOfRows(title: string, rows: readonly LeftOut[]): Child {
   if (rows.length > MOST_ITEMS) {
     const lines = rows.map(({ row, text, why }) => `Row ${number(row)}, “${text}”: ${why}.`);
     return el("div.left-out", el("h3", title), box(title, lines));

@@ -4,7 +4,7 @@ import { withAnswer } from "../../../js/src/importer/reading.js";
 import type { Reading } from "../worker/importing.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button, onChosen, save } from "./files.js";
-import { answersGiven, questions, rowsLeftOut, type Said } from "./questions.js";
+import { answersGiven, questions, rowsOnScreen, type Said } from "./questions.js";
 import { Verifier } from "./verifier.js";
 import { counted, number, sentence } from "./words.js";
 
@@ -95,6 +95,29 @@ function ends({ count, first, last, list }: Reading): Child[] {
   ];
 }
 
+/** A header or a footer can look just like a name, so only the organiser can say that the list has neither. */
+export function confirmation(places: number, goOn: () => void): Child {
+  const { count, ends } = loaded!.reading;
+  const span = ends.flatMap((end, i) => [i ? " The last is “" : " The first is “", name(end.name), "”."]);
+  const short = places > count && ` You draw ${number(places)}, so all are drawn, and the last places stay empty.`;
+  const leave = ({ row, name: text }: Entry, i: number) =>
+    button(i ? "drop-last" : "drop-first", i ? "Leave out the last" : "Leave out the first", () => {
+      give({ about: `row ${row}, “${text}”`, label: "leave it out", answer: { drop: [row] } });
+      byId("register").focus();
+    });
+  return el(
+    "div",
+    notice(
+      "warn",
+      `Is it right that you have ${counted(count, noun)}?`,
+      "It cannot be mended afterwards.",
+      ...span,
+      short,
+    ),
+    el("div.actions", button("confirm-list", "Yes, register the draw", goOn), ...ends.map(leave)),
+  );
+}
+
 function show(status: Child, reading?: Reading): void {
   const active = document.activeElement;
   const wasAnswering = byId("asked").contains(active);
@@ -103,7 +126,7 @@ function show(status: Child, reading?: Reading): void {
     byId("asked"),
     reading && questions(reading.doubts, give),
     answersGiven(said, undo),
-    reading && rowsLeftOut(reading.leftOut),
+    ...rowsOnScreen(reading ? [reading] : []),
   );
   fill(byId("first-rows"), ...(reading ? ends(reading) : []));
   if (reading) {

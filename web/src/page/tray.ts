@@ -17,6 +17,7 @@ const KINDS: Record<Kind, string> = {
   proofs: "File of proofs",
   list: "List",
   ticket: "Ticket",
+  tickets: "This ticket among others",
   bundle: "Bundle",
 };
 const STATES: Record<Standing["state"], string> = { open: "not checked", passed: "checked", failed: "refused" };

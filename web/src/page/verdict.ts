@@ -4,6 +4,7 @@ import { closingOf } from "./address.js";
 import { now } from "./beacon.js";
 import { type Child, el, facts, groups, name, notice, type Tone } from "./dom.js";
 import { fate } from "./finder.js";
+import { fatesOfRows } from "./questions.js";
 import { notDrawn, ticketSteps } from "./ticket.js";
 import { fileList } from "./tray.js";
 import { counted, describe, hasBets, moment, number, sentence } from "./words.js";
@@ -35,6 +36,7 @@ const isLookedUp = (kind: Report["kind"]) => kind === "id" || kind === "ticket";
 
 /** Whether the report is of what was published. It is undefined if that is still open. */
 function isPublished({ kind, id, hash }: Report, { published }: Knowledge): boolean | undefined {
+  if (kind === "list") return undefined; // no file has said yet which draw it is of
   if (published.hash) return published.hash === hash;
   if (!published.id) return undefined;
   // An ID does not fix the list, so it vouches only for a plan that comes with its stamp.
@@ -124,9 +126,12 @@ function checksOut(report: Report): Headline {
   const condition = report.id
     ? `This ${what} can have no other result. It is your draw if you had the ${what} before its closing time, ${closes(report)}.`
     : `That holds if the hash that you gave, and no other, was published before ${moment(report.due!)}.`;
-  const leftOut = (report.imported ?? []).flatMap(({ leftOut }) => leftOut).filter(({ kind }) => kind !== "header");
+  const leftOut = fatesOfRows(report.imported ?? []).out.filter(({ kind }) => kind !== "header");
   const rows =
     leftOut.length > 0 && el("b", ` The draw left out ${counted(leftOut.length, "row")} of your file, as shown below.`);
+  const hidden = (report.imported ?? []).flatMap(({ hidden }) => hidden);
+  const some = hidden.slice(0, 10).join(", ") + (hidden.length > 10 ? " and more" : "");
+  const unseen = some && el("b", ` Your workbook hides something that counted: ${some}.`);
   const sizes = report.rules!.extensions && " Which of the plan’s sizes to stop at could be chosen after the round.";
   return (
     doubt(report) ?? [
@@ -136,6 +141,7 @@ function checksOut(report: Report): Headline {
       " One that first appeared later proves nothing.",
       sizes,
       rows,
+      unseen,
     ]
   );
 }
@@ -256,11 +262,11 @@ function listNotes({
     ];
   }
   if (imported) {
-    return imported.map(({ description, leftOut }) => [
+    return imported.map((read) => [
       "plain",
-      name(`Your file gives that list when it is read with ${description}.`),
+      name(`Your file gives that list when it is read with ${read.description}.`),
       !unbound && " The plan fixes the rest of it too.",
-      leftOut.length > 0 && " The rows that are named below were not in the draw.",
+      fatesOfRows([read]).out.length > 0 && " The rows that it leaves out are given below.",
     ]);
   }
   const titles = otherColumns.map((title) => `“${title}”`).join(", ");

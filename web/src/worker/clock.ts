@@ -29,11 +29,15 @@ export function registeredAfter(chain: Chain, stamp: Stamp): number | undefined 
  * Whether a claim's block was begun only after the earliest round that its closing time allows. That rests on nobody's
  * clock. A mirror that withholds what the committees changed, which may be the lookahead, cannot make it false.
  */
-export async function isLate(client: Client, stamp: Stamp, closes = closingTime(stamp.id)): Promise<boolean> {
+export async function isLate(
+  client: Pick<Client, "chain"> & Partial<Pick<Client, "lookahead">>,
+  stamp: Stamp,
+  closes = closingTime(stamp.id),
+): Promise<boolean> {
   const { chain } = client;
   const earliest = earliestAfter(chain.lineage.params, +closes);
   if (stamp.through - chain.lineage.params.roundsPerBlock < earliest) return false;
-  if (registeredAfter(chain, stamp) === undefined) await client.lookahead().catch(() => {});
+  if (registeredAfter(chain, stamp) === undefined) await client.lookahead?.().catch(() => {});
   return (registeredAfter(chain, stamp) ?? Infinity) > +chain.due(earliest);
 }
 

@@ -2,11 +2,11 @@
 // none takes another's place, so a verdict speaks for them all.
 import * as draw from "../../../js/src/draw/index.js";
 import { readAlike } from "../../../js/src/draw/layout.js";
-import { check, unknown } from "../../../js/src/errors.js";
+import { check, invalid, unknown } from "../../../js/src/errors.js";
 import { isBoundBy, matchImport } from "../../../js/src/importer/index.js";
 import { keepResult, type Report, verified } from "./report.js";
 
-export type Kind = "receipt" | "plan" | "proof" | "proofs" | "list" | "ticket" | "bundle";
+export type Kind = "receipt" | "plan" | "proof" | "proofs" | "list" | "ticket" | "tickets" | "bundle";
 
 /** How far the check of one piece has come. */
 export interface Standing {
@@ -23,9 +23,28 @@ export interface Piece {
   standing: Standing;
   /** What a document says, once it has been checked as far as it can be alone. */
   says?: Partial<Report>;
+  /** The salts that it gives, by the entry's position. */
+  salts?: Map<number, string>;
 }
 
 type Chain = draw.Trust["chain"];
+
+export const linesOf = (file: Uint8Array) =>
+  new TextDecoder()
+    .decode(file)
+    .split("\n")
+    .filter((line) => line.trim());
+
+/** A batch's files have a ticket on each line. */
+function isOfTickets(file: Uint8Array): boolean {
+  try {
+    return linesOf(file)
+      .map((line) => JSON.parse(line))
+      .every(({ ticket, chain, salt }) => ticket && chain && salt);
+  } catch {
+    return false;
+  }
+}
 
 /**
  * Which verifier is to judge a file. A list may begin just as a document does, since entrants choose their own names, so
@@ -38,6 +57,7 @@ function kindOf(file: Uint8Array, name: string): Kind {
   try {
     fields = JSON.parse(new TextDecoder().decode(file));
   } catch {
+    if (isOfTickets(file)) return "tickets";
     return /\.json$/i.test(name) && /^\s*\{\s*"(plan_hash|plan|version)"/.test(start) ? "receipt" : "list";
   }
   if ("ticket" in fields && "chain" in fields) return "ticket";
@@ -91,13 +111,18 @@ function pass(pieces: Piece[]): void {
   for (const { standing } of pieces) standing.state = "passed";
 }
 
-function readDocument({ standing: { kind }, bytes }: Piece, chain: Chain): Partial<Report> {
+function readDocument(piece: Piece, chain: Chain): Partial<Report> {
+  const [{ bytes }, { kind }] = [piece, piece.standing];
   if (kind === "receipt") {
     const { plan, round, extra } = draw.inspectReceipt(bytes, chain);
     return { plan, extra, round: round.round, due: Date.parse(round.due), randomness: round.randomness };
   }
   const proof = kind === "proof" ? draw.inspectEntry(bytes) : undefined;
-  if (kind === "proofs") verified.proofs = draw.inspectHiddenList(bytes);
+  if (proof) piece.salts = new Map([[proof.position, proof.salt]]);
+  if (kind === "proofs") {
+    verified.proofs = draw.inspectHiddenList(bytes);
+    piece.salts = new Map(verified.proofs.entries.flatMap(({ salt }, i) => (salt ? [[i, salt]] : [])));
+  }
   const plan = proof?.plan ?? (kind === "proofs" ? verified.proofs!.plan : draw.parsePlan(bytes));
   draw.checkChain(plan, chain);
   const when = plan.due && { round: plan.round, due: Date.parse(plan.due) };
@@ -137,30 +162,46 @@ async function takeList(report: Report, piece: Piece): Promise<void> {
     verified.list = readList(report, bytes);
   } catch (refusal) {
     standing.state = "failed";
-    const found = name !== undefined && (await matchImport({ name, bytes }, report.rules!));
+    const binder = report.plan ?? report.answer!.stamp.claim!;
+    const found = name !== undefined && (await matchImport({ name, bytes }, report.rules!, binder));
     if (!found) throw refusal;
     verified.list = readList(report, (piece.bytes = found.file!));
     // A claim does not say whether its list was imported, until the list has shown its layout.
     if (!readAlike(verified.list.layout, found.layout)) throw refusal;
-    if (!isBoundBy(found, report.plan ?? report.answer!.stamp.claim!)) report.unbound = name;
-    report.imported = [...(report.imported ?? []), { description: found.description, leftOut: found.leftOut }];
+    if (!isBoundBy(found, binder)) report.unbound = name;
+    const { description, reading, leftOut, kept, hidden } = found;
+    report.imported = [...(report.imported ?? []), { description, reading, leftOut, kept, hidden }];
   }
   pass([piece]);
+}
+
+/**
+ * Makes one of all the files of proofs. No hash fixes their salts, so only a list or a proof of entry can show which
+ * of two is the false one.
+ */
+function takeProofs(pieces: Piece[]): void {
+  const [{ list, proofs }, files] = [verified, ofKind(pieces, "proofs")];
+  if (!proofs) return;
+  const proved = new Map(ofKind(pieces, "proof").flatMap(({ salts }) => [...salts!]));
+  each(files, ({ salts }) => {
+    const isTrue = ([i, salt]: [number, string]) => salt === (list?.saltAt(i) ?? proved.get(i) ?? salt);
+    check([...salts!].every(isTrue), "a file of proofs has been changed, so that it does not find an entrant");
+  });
+  const given = files.flatMap(({ salts }) => [...salts!]);
+  const all = new Map([...proved, ...given]);
+  if (given.some(([i, salt]) => all.get(i) !== salt))
+    throw invalid("two files of proofs differ, so one has been changed; the list would show which");
+  const entries = proofs.entries.map((entry, i) => (all.has(i) ? { ...entry, salt: all.get(i) } : entry));
+  verified.proofs = { ...proofs, entries };
+  pass(files);
 }
 
 /** Only receipts stay open after this. */
 export async function takeLists(report: Report, pieces: Piece[]): Promise<void> {
   pass(ofKind(pieces, "plan", "proof"));
   for (const piece of ofKind(pieces, "list")) await takeList(report, piece);
-  // No hash fixes a salt, so two files of proofs can differ, and one can differ from the list.
+  takeProofs(pieces);
   const { list, proofs } = verified;
-  each(ofKind(pieces, "proofs"), (piece) => {
-    const isTrue = ({ salt }: draw.HiddenEntry, i: number) =>
-      !salt || salt === (list ? list.saltAt(i) : (proofs!.entries[i].salt ?? salt));
-    const { entries }: draw.HiddenList = JSON.parse(new TextDecoder().decode(piece.bytes));
-    check(entries.every(isTrue), "a file of proofs has been changed, so that it does not find an entrant");
-    pass([piece]);
-  });
   if (!list) return void (proofs && Object.assign(report, { listMatches: true, hidden: true }));
   const { format, description, otherColumns, looksLikeTable } = list;
   Object.assign(report, { listMatches: true, format, readAs: description, otherColumns, looksLikeTable });
@@ -170,7 +211,7 @@ export async function takeLists(report: Report, pieces: Piece[]): Promise<void> 
 export function repeat(report: Report, pieces: Piece[], chain: Chain): void {
   const { list, proofs } = verified;
   let result: draw.Result | undefined;
-  each(ofKind(pieces, "receipt"), (piece) => {
+  const judge = (piece: Piece) => {
     try {
       if (list || !proofs) draw.verifyReceipt(piece.bytes, { chain }, list);
       else draw.verifyHiddenReceipt(piece.bytes, { chain }, JSON.stringify(proofs));
@@ -179,6 +220,12 @@ export function repeat(report: Report, pieces: Piece[], chain: Chain): void {
       result = error.claimed.result;
     }
     pass([piece]);
-  });
+  };
+  const [receipts, suspects] = [ofKind(pieces, "receipt"), list ? [] : ofKind(pieces, "proofs")];
+  // A true receipt fails too beside a salt that has been changed, so then neither file is blamed or cleared.
+  for (const { standing } of suspects) standing.state = "open";
+  if (suspects.length > 0) receipts.forEach(judge);
+  else each(receipts, judge);
+  pass(suspects);
   if (result) keepResult(report, result);
 }

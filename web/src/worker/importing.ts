@@ -20,6 +20,8 @@ export interface Reading extends Pick<
   /** The two ends, which is where a misreading shows. No entrant is in both. */
   first: Entry[];
   last: Entry[];
+  /** Those of the first and the last row, which seeds may have moved. */
+  ends: Entry[];
   list?: { file: Blob; root: string };
 }
 
@@ -46,6 +48,7 @@ export async function readList(given: File | string, answers: Answers, game: Gam
     weight: entrants.reduce((sum, { weight }) => sum + weight, 0),
     first: entrants.slice(0, FIRST_SHOWN),
     last: entrants.slice(Math.max(FIRST_SHOWN, entrants.length - LAST_SHOWN)),
+    ends: [...entrants].sort((a, b) => a.row - b.row).filter((_, i) => i === 0 || i === entrants.length - 1),
     list: file && { file: new Blob([file as BlobPart]), root: plain.list!.root },
   };
 }

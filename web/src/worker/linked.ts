@@ -35,7 +35,7 @@ interface Given {
 /** Puts the plan in the report, if the link or a file has it. */
 async function readGiven(report: Report, chain: Chain, fragment: string, files: File[]): Promise<Given> {
   const [own, link] = [await readFiles(report, files), await readLink(fragment)];
-  report.link = { private: link.private, hasFile: !!link.file };
+  report.link = { private: link.private, public: !!link.plan && !link.private, hasFile: !!link.file };
   const pieces = [link.plan && pieceOf(link.plan, "plan"), link.file && pieceOf(link.file), ...own].filter((p) => !!p);
   const { plan, entrants, extra } = readDocuments(pieces, chain, ({ says }) =>
     check(
@@ -115,7 +115,7 @@ async function finish(report: Report, given: Given, chain: Chain, round: Round):
     ? [...impliedReceipt(report, given, chain, round), ...ofKind(given.pieces, "receipt")]
     : [];
   if (receipts.length > 0) {
-    repeat(report, receipts, chain);
+    repeat(report, [...receipts, ...ofKind(given.pieces, "proofs")], chain);
     report.link!.receipt = new Blob([receipts.at(-1)!.bytes as BlobPart]);
     if (!given.link.private || !verified.list || report.extra) return;
     report.link!.named = await writeShortLink({ ...given.link, result: json(verified.result) });

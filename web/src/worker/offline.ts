@@ -1,9 +1,11 @@
-// The check of some files by themselves, which asks no server.
+// The check of some files by themselves. No server learns which draw they are of.
 import { readHandover } from "../../../js/src/beacon/handover.js";
+import { fromHex } from "../../../js/src/bytes.js";
 import * as draw from "../../../js/src/draw/index.js";
 import { drawsNumbers } from "../../../js/src/draw/plan.js";
 import { check, unknown } from "../../../js/src/errors.js";
-import { Chain } from "../../../js/src/index.js";
+import { Chain, Client } from "../../../js/src/index.js";
+import { isLate } from "./clock.js";
 import { documentsIn, ofKind, readDocuments, readFiles, repeat, takeLists } from "./given.js";
 import type { Report, Step } from "./report.js";
 import { failureOf, type Known, type Remembered, restore } from "./rounds.js";
@@ -31,7 +33,20 @@ function checkReaches(receipt: Uint8Array, newest: string): void {
   throw unknown("this browser has seen a change of members that the receipt lacks, and needs a mirror to compare them");
 }
 
-export async function examine(files: File[], trusted: Known | string, { newest, all }: Remembered): Promise<Report> {
+/** A receipt does not say what its handovers changed, so a mirror is asked for that if there is one. */
+function isReceiptLate(receipt: Uint8Array, id: string, url?: string): Promise<boolean> {
+  const { info, lineage = [], stamp }: draw.Receipt = JSON.parse(new TextDecoder().decode(receipt));
+  const chain = Chain.restore(JSON.stringify(info), info.chain);
+  chain.extend(JSON.stringify({ handovers: lineage, total: 0 }));
+  return isLate(url ? new Client(chain, [url]) : { chain }, chain.verifyStamp(id, fromHex(stamp!)));
+}
+
+export async function examine(
+  files: File[],
+  trusted: Known | string,
+  { newest, all }: Remembered,
+  url?: string,
+): Promise<Report> {
   const chain = typeof trusted === "string" ? trusted : restore(trusted);
   const report: Report = { kind: "receipt", files: [] };
   let step: Step = "document";
@@ -50,6 +65,8 @@ export async function examine(files: File[], trusted: Known | string, { newest, 
     });
     const plan = Object.assign(report, read).plan!;
     Object.assign(report, { rules: plan, hash: draw.planHash(plan), id: plan.registration && draw.drawId(plan) });
+    const [receipt] = ofKind(pieces, "receipt");
+    if (receipt && report.id) report.late = await isReceiptLate(receipt.bytes, report.id, url);
 
     step = "list";
     await takeLists(report, pieces);

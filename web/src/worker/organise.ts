@@ -52,6 +52,8 @@ export interface Planned {
   /** What visitors need: the plain list, or its proofs. It may be in the link. A lotto has none. */
   file?: Blob;
   inLink: boolean;
+  /** Its ID was on tickets already, so the plan is meant to come after its closing time. Older pages did not say. */
+  announced?: boolean;
   /** The plain list of a private draw or a lotto, without which its winners cannot be named. Older pages kept none. */
   list?: Blob;
 }
@@ -103,13 +105,20 @@ function withBets(chain: Chain, organiser: draw.Organiser, announced: draw.Plan)
   return plan;
 }
 
+/** Older checkers void a raffle that has more places than entrants. */
+function fitted(choices: Order["choices"], list?: draw.List): Order["choices"] {
+  if (choices.method !== "winners" || !list) return choices;
+  const count = Math.min(choices.count!, list.count);
+  return { ...choices, count, alternates: Math.min(choices.alternates ?? 0, list.count - count) };
+}
+
 /** Makes a plan of the list that was read last, if any. It sends nothing. */
 export async function planDraw(known: Known, order: Order): Promise<Planned> {
   const [chain, organiser] = [restore(known), draw.Organiser.load(order.keyFile)];
   const { file: listFile, list: entrants } = plain;
   const plan = order.announced
     ? withBets(chain, organiser, order.announced)
-    : organiser.plan(chain, { ...order.choices, entrants, ...scheduleOf(chain, order) } as draw.Draw);
+    : organiser.plan(chain, { ...fitted(order.choices, entrants), entrants, ...scheduleOf(chain, order) } as draw.Draw);
   const signed = organiser.sign(plan);
   const file = plan.drums ? undefined : order.private ? json(draw.hideList(plan, entrants!)) : listFile;
   const link = { plan: json(plan), signature: fromHex(signed).subarray(CLAIM_SIZE), private: order.private };
@@ -122,6 +131,7 @@ export async function planDraw(known: Known, order: Order): Promise<Planned> {
     private: order.private,
     file: file && new Blob([file as BlobPart]),
     inLink: !!whole,
+    announced: !!order.announced,
     ...(file !== listFile && { list: new Blob([listFile as BlobPart]) }),
   };
 }

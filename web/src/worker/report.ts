@@ -37,7 +37,7 @@ export interface Report {
   /** The result has entry numbers in place of names. */
   unnamed?: true;
   /** A file was not the list itself, but one that gives the list when it is imported so. */
-  imported?: Pick<Imported, "description" | "leftOut">[];
+  imported?: Pick<Imported, "description" | "reading" | "leftOut" | "kept" | "hidden">[];
   /** The name of such a file, if it holds more than the plan binds. */
   unbound?: string;
   format?: string;
@@ -50,8 +50,8 @@ export interface Report {
   classes?: (PrizeClass & { count: number })[];
   /** Those whose proofs of entry were given. */
   entrants?: (Hit & { position: number })[];
-  /** For an ID: what its link has, the receipt that it gave, and a link that also names those drawn. */
-  link?: { private: boolean; hasFile: boolean; receipt?: Blob; named?: string };
+  /** For an ID: what its link has, the receipt that it gave, and a link that also names those drawn. An ID alone is neither private nor public. */
+  link?: { private: boolean; public?: boolean; hasFile: boolean; receipt?: Blob; named?: string };
   failed?: Failure & { step: Step };
 }
 

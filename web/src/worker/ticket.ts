@@ -1,6 +1,6 @@
 // The draw behind a ticket's code, which is one of a series or a batch. The code decides the result, and comes only from
 // the reader. A link or a file can add the plan and the path, or be refused.
-import { concat, toHex } from "../../../js/src/bytes.js";
+import { concat, toHex, utf8 } from "../../../js/src/bytes.js";
 import { drawsNumbers } from "../../../js/src/draw/plan.js";
 import { check } from "../../../js/src/errors.js";
 import { Client, type Round } from "../../../js/src/index.js";
@@ -8,9 +8,9 @@ import { CLAIM_SIZE } from "../../../js/src/registry/claim.js";
 import { readSeries } from "../../../js/src/ticket/claims.js";
 import { parseCode, parseTicket, type Ticket, ticketAt } from "../../../js/src/ticket/index.js";
 import { codeOn, idOf, Parts, verifyBundle } from "../../../js/src/ticket/parts.js";
-import { minuteOf, termsOf } from "../../../js/src/ticket/ticket.js";
+import { isSigned, minuteOf, readTicket, termsOf } from "../../../js/src/ticket/ticket.js";
 import { isLate } from "./clock.js";
-import { documentsIn, each, ofKind, type Piece, pieceOf, readFiles, takeLists } from "./given.js";
+import { documentsIn, each, linesOf, ofKind, type Piece, pieceOf, readFiles, takeLists } from "./given.js";
 import { json, readLink } from "./link.js";
 import { finalStamp } from "./linked.js";
 import { keepResult, type Report, type Step, verified } from "./report.js";
@@ -22,11 +22,19 @@ function signedSeries(ticket: Ticket, signature: Uint8Array): string {
   return toHex(concat(terms, new Uint8Array(CLAIM_SIZE - terms.length), signature));
 }
 
+/** Of a whole batch's file, only the lines of this code are looked at. */
+function ownLines(code: string, piece: Piece): Piece[] {
+  if (piece.standing.kind !== "tickets") return [piece];
+  const lines = linesOf(piece.bytes).filter((line) => JSON.parse(line).ticket === code);
+  return lines.map((line) => ({ ...piece, bytes: utf8(line) }));
+}
+
 function readTickets(report: Report, pieces: Piece[]): void {
   each(documentsIn(pieces), () => check(false, "it is a file of a draw that has an ID, and not of a ticket"));
-  each(ofKind(pieces, "ticket"), ({ bytes }) => {
-    const ticket = parseTicket(bytes);
+  each(ofKind(pieces, "ticket", "tickets"), ({ bytes }) => {
+    const { ticket, leaf } = readTicket(bytes);
     check(ticket.ticket === report.id, "it is of another ticket than this code");
+    check(!ticket.signature || (leaf && isSigned(ticket, leaf)), "its signature is not its organiser's");
     report.plan = { ...ticket, version: 1 };
     report.rules = report.plan;
   });
@@ -36,9 +44,10 @@ function readTickets(report: Report, pieces: Piece[]): void {
 function answer(report: Report, pieces: Piece[], parts: Parts, round?: Round): void {
   let query = { code: report.id! };
   let best = parts.answer(query, round);
-  each(ofKind(pieces, "ticket"), ({ bytes, standing }) => {
+  each(ofKind(pieces, "ticket", "tickets"), ({ bytes, standing }) => {
     const asked = { ...query, ticket: parseTicket(bytes), entrants: verified.list };
     const own = parts.answer(asked, round);
+    check(own.proved || !asked.ticket.path || !own.round, "its path does not lead to the batch that was registered");
     if (own.proved || !(best.proved || best.signed)) [best, query] = [own, asked];
     if ((own.proved || !asked.ticket.path) && (round || !asked.ticket.result)) standing.state = "passed";
   });
@@ -67,7 +76,10 @@ export async function followTicket(url: string, known: Known, code: string, frag
     const [own, link, place] = [await readFiles(report, files), await readLink(fragment), codeOn(chain.hash, code)];
     // One link serves every draw of its series.
     const linked = link.plan && ticketAt(parseTicket(link.plan), place.part);
-    const pieces = [...(linked ? [pieceOf(json(linked), "ticket")] : []), ...own];
+    const pieces = [
+      ...(linked ? [pieceOf(json(linked), "ticket")] : []),
+      ...own.flatMap((piece) => ownLines(code, piece)),
+    ];
     readTickets(report, pieces);
     step = "list";
     if (report.plan) await takeLists(report, pieces);
