@@ -120,6 +120,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Rigged draws that looked fair](rigged-draws.md) (version 2)
 - [Real lists, real games and private lists](real-lists.md)
 - [Importing a list is a step of its own](importing-lists.md)
+- [Reading what people see](reading-what-people-see.md)
 - [Running a lotto](running-a-lotto.md)
 - [Ten million entrants](ten-million-entrants.md)
 - [The page](page.md)
@@ -285,6 +286,31 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [T13](bugs/T13-name-like-json.md) | An entrant's name turned an honest draw red | fixed | a tester |
 | [W1](bugs/W1-first-entrant-dropped.md) | The page left the first entrant out of a list with no titles | fixed | a tester |
 | [LM1](bugs/LM1-row-like-an-entrant.md) | A row that is shaped like an entrant is drawn | fixed for workbooks; a limit in plain text | a tester |
+| [PG1](bugs/PG1-header-drawn.md) | A header or a footer was drawn | fixed | a tester |
+| [PG2](bugs/PG2-one-word-chooses-the-column.md) | One known word chose the wrong column | fixed | a tester |
+| [DT6](bugs/DT6-tickets-after-row-1000.md) | Tickets were ignored if the first 1,000 rows held 1 | fixed | a tester |
+| [PU4](bugs/PU4-date-as-tickets.md) | An East Asian date counted as 46,024 tickets | fixed | a tester |
+| [DT10](bugs/DT10-formula-row-vanishes.md) | A formula with no stored value vanished (also PU3) | fixed | a tester |
+| [DT11](bugs/DT11-ditto-marks.md) | Two ditto marks swallowed the entrants between them | fixed | a tester |
+| [PU8](bugs/PU8-unread-cells.md) | Cells that a library could not read were empty (also PU16) | fixed | a tester |
+| [PU9](bugs/PU9-hidden-first-row.md) | Go missed a hidden first row | fixed | a tester |
+| [DT7](bugs/DT7-hidden-row-passes.md) | A checker said nothing of a hidden row that counted | fixed | a tester |
+| [DT8](bugs/DT8-json-hides-dropped-rows.md) | `verify --json` did not show a dropped entrant | fixed | a tester |
+| [DT9](bugs/DT9-formula-in-results.md) | An entrant's name ran as a formula in the table of results | fixed | a tester |
+| [DT12](bugs/DT12-typescript-reads-otherwise.md) | TypeScript read workbooks otherwise than Go (also PU5, PU6, PU7 and half of KB7) | fixed | a tester |
+| [PG8](bugs/PG8-cells-not-as-shown.md) | A workbook's cells were not read as they are shown (also DT13) | fixed | a tester |
+| [DT14](bugs/DT14-honest-bets-invalid.md) | An honest lotto was invalid with its own file of bets | fixed | a tester |
+| [DT20](bugs/DT20-small-workbook-takes-gigabytes.md) | A workbook of 5 KB took 3 GiB | fixed | a tester |
+| [PG9](bugs/PG9-sound-list-refused.md) | A plain list of eight was refused | fixed | a tester |
+| [PG3](bugs/PG3-record-names-losers.md) | A private raffle's printed record named losers | fixed | a tester |
+| [PG4](bugs/PG4-late-draw-green.md) | A late draw was green from its receipt | fixed | a tester |
+| [PG5](bugs/PG5-forged-files-checked.md) | Forged files were called checked | fixed | a tester |
+| [PG6](bugs/PG6-honest-draw-rigged.md) | An honest draw was called rigged | fixed | a tester |
+| [PG7](bugs/PG7-time-between-rounds.md) | The page and `get` gave different rounds for one time | fixed | a tester |
+| [PG10](bugs/PG10-no-time-to-publish.md) | The default closing time could be 0 s away | fixed | a tester |
+| [PG11](bugs/PG11-private-list-public-name.md) | A private list was saved under a public name | fixed | a tester |
+| [PG12](bugs/PG12-second-proofs-hide.md) | A second true file of proofs hid an entrant | fixed | a tester |
+| [NC1](bugs/NC1-lotto-told-to-draw-again.md) | An honest lotto was told to draw again | fixed | a tester |
 | [LM2](bugs/LM2-entrant-like-a-sum.md) | A file passes with an entrant who looks like a sum | fixed | a tester |
 | [W2](bugs/W2-total-row-drawn.md) | A "Total" row was drawn, and a column of tickets was ignored | fixed | a tester |
 | [W3](bugs/W3-list-sent-unseen.md) | `draw commit` showed its reading of the list only as it sent it | fixed | a tester |
