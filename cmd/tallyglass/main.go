@@ -73,11 +73,6 @@ func main() {
 	os.Exit(2)
 }
 
-func alsoCalled(cmd *cobra.Command, alias string) *cobra.Command {
-	cmd.Aliases = append(cmd.Aliases, alias)
-	return cmd
-}
-
 func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "tallyglass",
@@ -115,7 +110,7 @@ func rootCommand() *cobra.Command {
 		auditCommand(),
 
 		// Members.
-		alsoCalled(memberCommand(), "node"),
+		memberCommand(),
 		resumeCommand(),
 		keygenCommand(),
 		keysCommand(),

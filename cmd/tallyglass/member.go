@@ -31,10 +31,11 @@ type memberFlags struct {
 func memberCommand() *cobra.Command {
 	var f memberFlags
 	cmd := &cobra.Command{
-		Use:   "member --genesis FILE --peers FILE --keys DIR --dir DIR",
-		Short: "Run one member of the beacon",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+		Use:     "member --genesis FILE --peers FILE --keys DIR --dir DIR",
+		Aliases: []string{"node"},
+		Short:   "Run one member of the beacon",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
 	f.addFlags(cmd)
 	return cmd
