@@ -79,6 +79,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Datagram leases at a mirror](leases.md)
 - [A million clients on one machine](a-million-clients.md)
 - [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)
+- [Nobody is trusted for a place in a list](pins-and-lists.md)
 - [One fetcher, which measures its link](one-fetcher.md) (version 3)
 - [Refilling mirrors and members from servers that are not trusted](refilling-from-mirrors.md) (version 2)
 - [Shielding members from readers](shielding-members.md)
@@ -121,6 +122,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Rigged draws that looked fair](rigged-draws.md) (version 2)
 - [Real lists, real games and private lists](real-lists.md)
 - [Importing a list is a step of its own](importing-lists.md)
+- [Reading what people see](reading-what-people-see.md)
 - [Running a lotto](running-a-lotto.md)
 - [Ten million entrants](ten-million-entrants.md)
 - [The page](page.md)
@@ -232,7 +234,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UF4](bugs/UF4-audit-passes-a-marked-folder.md) | An audit called a folder valid that its member had marked as forged | fixed | a review |
 | [S1](bugs/S1-one-word.md) | A mirror on an old folder believed its upstreams, and took rounds back | fixed | a tester |
 | [S2](bugs/S2-echo.md) | Two mirrors that followed each other kept a false halt alive | fixed | a tester |
-| [S3](bugs/S3-wrong-clock-at-start.md) | A wrong clock at a mirror's start took rounds back, or left it at 503 | fixed in part | a tester |
+| [S3](bugs/S3-wrong-clock-at-start.md) | A wrong clock at a mirror's start took rounds back, or left it at 503 | fixed | a tester |
 | [S4](bugs/S4-stream-skips.md) | A paused reader's stream skipped a round | fixed | a tester |
 | [S5](bugs/S5-switching-protocols.md) | A server that answered 101 hung whoever had asked it | fixed | a tester |
 | [S6](bugs/S6-full-port.md) | Idle strangers kept mirrors out of a member's public port | fixed | a tester |
@@ -286,6 +288,31 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [T13](bugs/T13-name-like-json.md) | An entrant's name turned an honest draw red | fixed | a tester |
 | [W1](bugs/W1-first-entrant-dropped.md) | The page left the first entrant out of a list with no titles | fixed | a tester |
 | [LM1](bugs/LM1-row-like-an-entrant.md) | A row that is shaped like an entrant is drawn | fixed for workbooks; a limit in plain text | a tester |
+| [PG1](bugs/PG1-header-drawn.md) | A header or a footer was drawn | fixed | a tester |
+| [PG2](bugs/PG2-one-word-chooses-the-column.md) | One known word chose the wrong column | fixed | a tester |
+| [DT6](bugs/DT6-tickets-after-row-1000.md) | Tickets were ignored if the first 1,000 rows held 1 | fixed | a tester |
+| [PU4](bugs/PU4-date-as-tickets.md) | An East Asian date counted as 46,024 tickets | fixed | a tester |
+| [DT10](bugs/DT10-formula-row-vanishes.md) | A formula with no stored value vanished (also PU3) | fixed | a tester |
+| [DT11](bugs/DT11-ditto-marks.md) | Two ditto marks swallowed the entrants between them | fixed | a tester |
+| [PU8](bugs/PU8-unread-cells.md) | Cells that a library could not read were empty (also PU16) | fixed | a tester |
+| [PU9](bugs/PU9-hidden-first-row.md) | Go missed a hidden first row | fixed | a tester |
+| [DT7](bugs/DT7-hidden-row-passes.md) | A checker said nothing of a hidden row that counted | fixed | a tester |
+| [DT8](bugs/DT8-json-hides-dropped-rows.md) | `verify --json` did not show a dropped entrant | fixed | a tester |
+| [DT9](bugs/DT9-formula-in-results.md) | An entrant's name ran as a formula in the table of results | fixed | a tester |
+| [DT12](bugs/DT12-typescript-reads-otherwise.md) | TypeScript read workbooks otherwise than Go (also PU5, PU6, PU7 and half of KB7) | fixed | a tester |
+| [PG8](bugs/PG8-cells-not-as-shown.md) | A workbook's cells were not read as they are shown (also DT13) | fixed | a tester |
+| [DT14](bugs/DT14-honest-bets-invalid.md) | An honest lotto was invalid with its own file of bets | fixed | a tester |
+| [DT20](bugs/DT20-small-workbook-takes-gigabytes.md) | A workbook of 5 KB took 3 GiB | fixed | a tester |
+| [PG9](bugs/PG9-sound-list-refused.md) | A plain list of eight was refused | fixed | a tester |
+| [PG3](bugs/PG3-record-names-losers.md) | A private raffle's printed record named losers | fixed | a tester |
+| [PG4](bugs/PG4-late-draw-green.md) | A late draw was green from its receipt | fixed | a tester |
+| [PG5](bugs/PG5-forged-files-checked.md) | Forged files were called checked | fixed | a tester |
+| [PG6](bugs/PG6-honest-draw-rigged.md) | An honest draw was called rigged | fixed | a tester |
+| [PG7](bugs/PG7-time-between-rounds.md) | The page and `get` gave different rounds for one time | fixed | a tester |
+| [PG10](bugs/PG10-no-time-to-publish.md) | The default closing time could be 0 s away | fixed | a tester |
+| [PG11](bugs/PG11-private-list-public-name.md) | A private list was saved under a public name | fixed | a tester |
+| [PG12](bugs/PG12-second-proofs-hide.md) | A second true file of proofs hid an entrant | fixed | a tester |
+| [NC1](bugs/NC1-lotto-told-to-draw-again.md) | An honest lotto was told to draw again | fixed | a tester |
 | [LM2](bugs/LM2-entrant-like-a-sum.md) | A file passes with an entrant who looks like a sum | fixed | a tester |
 | [W2](bugs/W2-total-row-drawn.md) | A "Total" row was drawn, and a column of tickets was ignored | fixed | a tester |
 | [W3](bugs/W3-list-sent-unseen.md) | `draw commit` showed its reading of the list only as it sent it | fixed | a tester |
@@ -378,6 +405,21 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AQ4](bugs/AQ4-short-list-lowers-f.md) | A short list of peers lets fewer thieves end a member | fixed | a review |
 | [AS4](bugs/AS4-longer-lookahead.md) | An old folder took a seal back after a motion had lengthened the lookahead | fixed | a tester |
 | [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed | a tester |
+| [OT5](bugs/OT5-destroy-takes-waiting-keys.md) | `keys destroy` shredded the last copy of a waiting renewal's keys | fixed | a tester |
+| [OT13](bugs/OT13-hidden-copy-of-keys.md) | A killed backup left a hidden copy of the keys | fixed | a tester |
+| [OT12](bugs/OT12-setup-cannot-be-repeated.md) | A setup that failed while it made the keys could not be run again | fixed | a tester |
+| [KB8](bugs/KB8-export-over-a-damaged-tile.md) | A repeated export succeeded over a damaged tile | fixed | a review |
+| [DR7](bugs/DR7-unsafe-resume.md) | A resume that was enough for a fork was only warned of, and in a split not even that | fixed | a review |
+| [DR5](bugs/DR5-growth.md) | Growth handed an old quorum to those that may collude | fixed | a review |
+| [OT1](bugs/OT1-collector-chooses-addresses.md) | The collector could choose everybody's address | fixed | a tester |
+| [OT2](bugs/OT2-new-unit-loses-second-disk.md) | A new unit lost the right to write on a second disk | fixed | a tester |
+| [OT3](bugs/OT3-going-back-in-the-first-vote.md) | Going back during the first vote after an upgrade stopped agreement | fixed | a tester |
+| [OT4](bugs/OT4-steps-break-the-old-release.md) | After the upgrade's first steps, the old release no longer started | fixed | a tester |
+| [OT6](bugs/OT6-health-of-another-chain.md) | `health` and `status` passed another chain's server | fixed | a tester |
+| [OT7](bugs/OT7-restore-of-another-backup.md) | `keys restore` took the other chain's backup | fixed in part | a tester |
+| [OT10](bugs/OT10-setup-leaves-the-old-port.md) | On older settings, a new address left the port as it was | fixed | a tester |
+| [OT11](bugs/OT11-genesis-under-a-umask.md) | Under a strict umask, the member could not read its genesis | fixed | a tester |
+| [KB31](bugs/KB31-dropped-protocol.md) | A release that has dropped the protocol in force would start | not a bug | a review |
 | [AX4](bugs/AX4-doctor-passes-another-chain.md) | The doctor passed a data folder of another chain | fixed | a tester |
 | [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address used up nginx's ports to a mirror | fixed | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
@@ -529,6 +571,21 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [LB1](bugs/LB1-large-block-never-arrives.md) | A member asks for a large block so often that no copy arrives | fixed above 120 members | a run of 1,000 members |
 | [LB2](bugs/LB2-flood-holds-up-a-large-block.md) | A flood holds up the fetch of a large block | open | a review |
 | [LB3](bugs/LB3-memory-among-300.md) | Among 300 members, the worst case is 3 GiB | open | a calculation |
+| [b1](bugs/b1-first-upstream-trusted.md) | A mirror believed whoever was first in its list | fixed | a review |
+| [KB12](bugs/KB12-one-dead-member-stalls-a-mirror.md) | With one member of four down, a restarted mirror gave no round | fixed | a tester |
+| [KB5](bugs/KB5-slow-clock-denies-rounds.md) | A server with a slow clock denied published rounds | fixed | a review |
+| [FO3](bugs/FO3-frozen-mirror-hears-only-thieves.md) | A mirror whose clock froze is fooled if only thieves answer | open | a review |
+| [SV1](bugs/SV1-replaced-seal-is-immutable.md) | After a resume, a server gave the replaced seal as immutable | fixed | a tester |
+| [RC2](bugs/RC2-relay-has-no-past.md) | With half of its list down, a relay had no past | fixed | two testers |
+| [KB30](bugs/KB30-relays-wait-for-each-other.md) | Two relays that listed each other waited for each other's past | fixed | a review |
+| [SV3](bugs/SV3-one-reader-blocks-the-past.md) | One reader shut everybody out of a relay's past | fixed | a tester |
+| [SV4](bugs/SV4-dripping-mirror.md) | One mirror kept a relay from old rounds | fixed | a tester |
+| [SV5](bugs/SV5-range-cut-short.md) | A relay forgot rounds while it sent them | fixed | a tester |
+| [SV6](bugs/SV6-relay-forgets-the-present.md) | After the lookahead shrank, a relay forgot the present | fixed | a tester |
+| [NO1](bugs/NO1-setup-empties-piped-files.md) | `setup` installed an empty file in place of one that came by a pipe | fixed | a tester |
+| [NO4](bugs/NO4-failed-renewal-breaks-the-pair.md) | A failed TLS renewal left a certificate without its key | fixed | a tester |
+| [NO3](bugs/NO3-audit-waits-for-a-paused-mirror.md) | An audit waited for a paused first mirror at every request | fixed | a tester |
+| [NR4](bugs/NR4-hung-mirror-keeps-streams.md) | A mirror with a hung disk kept compact streams alive, and blamed the beacon | fixed | a tester |
 | [DR1](bugs/DR1-unsigned-handover-erases-keys.md) | A member erased its keys for a handover that no operator had signed | fixed | a review |
 | [KB33](bugs/KB33-second-call-confirms.md) | A peer was counted for a handover that somebody else had shown | fixed | an audit of the tests |
 | [DR2](bugs/DR2-padded-lineages.md) | Colluders made one hearing fetch 2.4 GB | fixed | a review |
@@ -545,6 +602,10 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB24](bugs/KB24-stranger-spends-the-rate.md) | Strangers can spend a server's rate and places | open | a review |
 | [KB14](bugs/KB14-two-tips-after-a-resume.md) | After a resume, colluders can split the members between two tips | open | a review |
 | [KB28](bugs/KB28-resume-undoes-an-old-handover.md) | A resume can undo a handover during the upgrade from a16f3d4 | open | a review |
+| [NR1](bugs/NR1-long-period-restart.md) | With a long period, a restarted member gave 503 until the next round | fixed | a tester |
+| [NR2](bugs/NR2-hung-record-is-ok.md) | A member whose disk hangs during a vote is still called ok | open | a tester |
+| [NR3](bugs/NR3-late-firewall.md) | An address that answered 15 s late was not learned for five minutes | fixed | a tester |
+| [NR6](bugs/NR6-deleted-line.md) | A learned address was lost for good when its line left the list | fixed | a tester |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.

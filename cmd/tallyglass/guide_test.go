@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/ops/setup"
 )
 
 func TestTheGuideTakesAsFewCommandsAsItSays(t *testing.T) {
@@ -18,7 +20,7 @@ func TestTheGuideTakesAsFewCommandsAsItSays(t *testing.T) {
 	under := func(heading string) int { return count(documentedBlocks(t, heading)...) }
 	install := count(documentedBlocks(t, "Install")[1:]...) // the first builds the release
 	member := under("1. Each operator makes keys") + under("2. Each operator makes the genesis") + under("3. Each operator starts a member")
-	if got := fmt.Sprint(install+member, install+under("Mirrors and a CDN"), under("A chain for draws")); got != "8 5 2" {
+	if got := fmt.Sprint(install+member, install+under("Mirrors and a CDN"), under("A chain for draws")); got != "8 5 3" {
 		t.Errorf("a member, a mirror and a second chain take %s commands", got)
 	}
 }
@@ -47,7 +49,7 @@ func TestTheGuide(t *testing.T) {
 
 	startAt := time.Now().Add(time.Second).Format(time.RFC3339)
 	for _, s := range members {
-		s.wants("chain  ", "START="+startAt+"; "+documentedBlocks(t, "A chain for draws")[0])
+		s.wants("chain  ", "START="+startAt+" MIRRORS=http://"+setup.ForDraws(s.http)+"; "+documentedBlocks(t, "A chain for draws")[0])
 		s.startUnit("tallyglass-member-draws")
 	}
 	// The second chain's member has not moved, and has no share in the first one's files or ports.
@@ -61,10 +63,11 @@ func (b *realBeacon) followMirrors(upstreams string) {
 		b.Skip(err)
 	}
 	first, second := b.newSite("first"), b.newSite("second")
+	member, _, _ := strings.Cut(upstreams, ",")
 	block := func(s *site, heading string, number int) string {
 		port := s.http[strings.LastIndex(s.http, ":"):]
 		script := strings.NewReplacer(" :8080", " 127.0.0.1"+port, " :443", " 127.0.0.1"+port, ":443", port).Replace(documentedBlocks(b.T, heading)[number])
-		return fmt.Sprintf("CHAIN=%v UPSTREAMS=%s HOST=localhost\n%s", b.sites[0].genesis().Hash(), upstreams, script)
+		return fmt.Sprintf("CHAIN=%v MEMBER=%s UPSTREAMS=%s HOST=localhost\n%s", b.sites[0].genesis().Hash(), member, upstreams, script)
 	}
 	setUp := func(s *site, script string) {
 		before, after, _ := strings.Cut(script, "systemctl")
@@ -107,4 +110,23 @@ func (s *site) startUnit(name string) running {
 	}
 	command := regexp.MustCompile(`\nExecStart=/usr/local/bin/(.*)`).FindSubmatch(unit)[1]
 	return start(s.ctx, s.T, strings.Fields(strings.Replace(string(command), "/etc/", s.path("root/etc")+"/", 1))...)
+}
+
+func TestHealthAndStatusPassNoServerOfAnotherChain(t *testing.T) {
+	t.Parallel()
+	ann := holdCeremony(t, "--period 1s --timeout 400ms --rounds-per-epoch 2 --epochs-per-block 2 --lookahead 12s").sites[0]
+	ann.wants("", fmt.Sprintf(`tallyglass genesis --start 2090-01-01T12:00:00Z --out other cards/card-draws.*.json
+		printf '[member]\ngenesis = "other/genesis.json"\nhttp = "%s"' >member.toml
+		printf '[mirror]\nchain = "%064d"\nhttp = "%[1]s"' >mirror.toml`, ann.http, 1))
+	for _, command := range []string{"health", "status"} {
+		for _, settings := range []string{"member.toml", "mirror.toml"} {
+			until(ann.ctx, t, "a refusal", func() bool {
+				out, err := ann.shell("server", "tallyglass "+command+" --config "+settings)
+				if err == nil {
+					t.Fatalf("%s passed with %s:\n%s", command, settings, out)
+				}
+				return strings.Contains(out, "does not serve the chain of the settings")
+			})
+		}
+	}
 }
