@@ -14,6 +14,9 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
+// fullSize ends a batch of long plans early. An office in either language must be able to hold all of it in memory.
+const fullSize = 256 << 20
+
 // A file saves the draws of an open batch. Its first failed write is its last: the batch ends at what was saved.
 type file struct {
 	draws *draw.Batch
@@ -30,7 +33,7 @@ type file struct {
 func (f *file) hasRoom() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.failure == nil && f.draws.Len() < draw.MaxBatch
+	return f.failure == nil && f.draws.Len() < draw.MaxBatch && f.size < fullSize
 }
 
 // save returns once the draws through a position are on the disk. One caller writes for all who wait.

@@ -17,8 +17,8 @@ const (
 	pulseWait = 5 * time.Second
 	// patience is for how many blocks, beyond silence, a claim may fail to show in one.
 	patience = 8
-	// mostUnseen is how many claims may be on their way before a batch that can take no more plans stops the sales.
-	mostUnseen = 6
+	// mostUnstampedFull is how many claims may await their stamps before a batch that can take no more stops the sales.
+	mostUnstampedFull = 6
 	// mostUnconfirmed bounds the batches that stay in memory while too few mirrors confirm their stamps.
 	mostUnconfirmed = 256
 )
@@ -86,16 +86,12 @@ func (o *Office) askForPulse() {
 
 // checkBacklog fails if claims are not getting through, though rounds may be. It needs the office's lock.
 func (o *Office) checkBacklog(needsCut bool) error {
-	unseen, now := 0, time.Now()
 	for b := range o.unstamped {
-		if b.seen.Load() {
-			continue
-		} else if now.After(b.overdue) {
+		if !b.seen.Load() && time.Now().After(b.overdue) {
 			return fmt.Errorf("%w: its claim %v has not reached a block", ErrBusy, b.id)
 		}
-		unseen++
 	}
-	if (needsCut && unseen >= mostUnseen) || len(o.unstamped) >= mostUnconfirmed {
+	if (needsCut && len(o.unstamped) >= mostUnstampedFull) || len(o.unstamped) >= mostUnconfirmed {
 		return fmt.Errorf("%w: too many draws are waiting for a block", ErrBusy)
 	}
 	return nil

@@ -11,4 +11,4 @@ If the file cannot be shortened, a restart may send a longer claim. Either holds
 
 `ticket batch` had the twin: it printed codes, failed to write `tickets.jsonl`, and sent no claim. It now registers them, and then fails.
 
-**Cost.** Each failure may cost one more claim. Sales stop while six such claims are on their way.
+**Cost.** Each failure may cost one more claim. Sales stop if six claims then await their stamps.

@@ -1,10 +1,14 @@
 import assert from "node:assert/strict";
+import { appendFileSync, mkdtempSync, rmSync, truncateSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { test } from "node:test";
 import { Chain, Client, parseId } from "tallyglass";
 import { answerOf, Organiser } from "tallyglass/draw";
 import * as tickets from "tallyglass/ticket";
 import { codeText } from "../dist/registry/code.js";
 import { Batch } from "../dist/ticket/batch.js";
+import { Folder } from "../dist/ticket/folder.js";
 import { idOf, Parts } from "../dist/ticket/parts.js";
 import { vectors } from "./vectors.js";
 
@@ -76,6 +80,21 @@ test("a batch's file gives the same claim and tickets as in Go, and shows damage
   assert.match(damaged.damage, /line 2/);
   const has = (part) => damaged.has(tickets.parseCode(batch.proved(part).ticket));
   assert.deepEqual([0, 1, 2, 3, 4].map(has), [false, true, true, true, true]);
+});
+
+test("a batch's file may be longer than any string", async (t) => {
+  const folder = new Folder(mkdtempSync(join(tmpdir(), "tallyglass-")), organiser, all.chain);
+  t.after(() => rmSync(folder.dir, { recursive: true }));
+  await folder.make();
+  const { claim } = Batch.read(organiser, all.chain, Buffer.from(all.batch));
+  const path = folder.path("done", claim);
+  writeFileSync(path, all.batch);
+  for (let lines = 1; lines <= 9; lines++) {
+    truncateSync(path, lines << 26); // lines of zeros take no room on the disk
+    appendFileSync(path, "\n");
+  }
+  t.mock.method(console, "warn", () => {});
+  assert.equal((await folder.read(claim))[0].batch.cut(), all.claims.batch);
 });
 
 test("a bundle checks receipts with no mirror", () => {

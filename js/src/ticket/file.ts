@@ -12,6 +12,9 @@ export async function sync(path: string): Promise<void> {
   await file.sync().finally(() => file.close());
 }
 
+/** It ends a batch of long plans early. An office in either language must be able to hold all of it in memory. */
+const FULL_SIZE = 256 << 20;
+
 /** Its first failed write is its last: the batch ends at what was saved. */
 export class BatchFile {
   /** How many draws are on the disk, and in how many bytes. */
@@ -28,7 +31,7 @@ export class BatchFile {
   ) {}
 
   get hasRoom(): boolean {
-    return !this.#failure && this.batch.size < MAX_BATCH;
+    return !this.#failure && this.batch.size < MAX_BATCH && this.#size < FULL_SIZE;
   }
 
   /** Returns once the draws that the batch has now are on the disk. One caller writes for all who wait. */

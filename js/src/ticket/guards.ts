@@ -15,8 +15,8 @@ export const SILENCE = 15_000;
 const PULSE_WAIT = 5000;
 /** For how many blocks, beyond SILENCE, a claim may fail to show in one. */
 export const PATIENCE = 8;
-/** How many claims may be on their way before a batch that can take no more plans stops the sales. */
-const MOST_UNSEEN = 6;
+/** How many claims may await their stamps before a batch that can take no more stops the sales. */
+const MOST_UNSTAMPED_FULL = 6;
 /** It bounds the batches that stay in memory while too few mirrors confirm their stamps. */
 const MOST_UNCONFIRMED = 256;
 
@@ -79,10 +79,9 @@ export const overdueAt = (chain: Chain, claim: string): number =>
 
 /** Fails if claims are not getting through, though rounds may be. */
 export function checkBacklog(unstamped: Set<Held>, needsCut: boolean): void {
-  const unseen = [...unstamped].filter(({ isSeen }) => !isSeen);
-  const late = unseen.find(({ overdue }) => Date.now() > overdue);
+  const late = [...unstamped].find(({ isSeen, overdue }) => !isSeen && Date.now() > overdue);
   if (late) throw busy(`its claim ${idOf(late)} has not reached a block`);
-  if ((needsCut && unseen.length >= MOST_UNSEEN) || unstamped.size >= MOST_UNCONFIRMED) {
+  if ((needsCut && unstamped.size >= MOST_UNSTAMPED_FULL) || unstamped.size >= MOST_UNCONFIRMED) {
     throw busy("too many draws are waiting for a block");
   }
 }
