@@ -99,6 +99,9 @@ func TestAMatch(t *testing.T) {
 		if !slices.Equal(dealt, must(must(m.Check(round, secret)).Shuffle("deck", 52))) || m.Compare(c.JSON()) != nil {
 			t.Error("the player and the server disagree")
 		}
+		if err := m.Compare(m.Save()); err != nil {
+			t.Errorf("another player's accepted match: %v", err)
+		}
 
 		second, otherSecret := commit(agreed)
 		elsewhere, _ := commit(Agreed{Name: "table 8", Terms: agreed.Terms})

@@ -66,9 +66,12 @@ func (m *Match) Commitment() *Commitment { return new(m.commitment) }
 
 // Compare checks that another player holds the same commitment. Get that by a way that the server does not
 // control, since a server that gave each player a match of their own could keep whichever it liked.
+// It takes the commitment as the server sent it, or as that player saved it.
 func (m *Match) Compare(theirs []byte) error {
 	other, err := ParseCommitment(theirs)
-	if err != nil {
+	if saved, notSaved := Restore(theirs); notSaved == nil {
+		other = saved.Commitment()
+	} else if err != nil {
 		return err
 	}
 	a, b := &m.commitment.doc, &other.doc

@@ -125,6 +125,8 @@ func TestBadRequestsAreToldWhy(t *testing.T) {
 		{post("/game/dice", "{\"round\":1,\"label\":\"\xe9\"}"), 400, "UTF-8"},
 		{post("/game/dice", `{"round":1,"label":"a","secret":"`+strings.Repeat("1", 64)+`"}`), 400, "alone"},
 		{post("/game/shuffle", `{"round":1,"label":"a","of":2,"cards":["a"]}`), 400, "either"},
+		{post("/game/shuffle", `{"round":1,"label":"a","cards":["a",null]}`), 400, "null"},
+		{post("/lock", `{"round":900,"label":"a"}`), 400, `"contents"`},
 		{post("/match/commit", `{"name":"a","terms":"b"}`), 400, "key"},
 		{post("/ticket/submit", `{"method":"winners","count":1,"names":["a"],"weights":[1,2]}`), 400, "2 weights"},
 	} {

@@ -62,6 +62,8 @@ type lockRequest struct {
 func (s *Server) lock(ctx context.Context, r lockRequest) (any, error) {
 	if r.Round == 0 {
 		return nil, errNoRound
+	} else if r.Contents == nil {
+		return nil, errors.New(`give the "contents" to lock, in base64`)
 	}
 	file, err := lock.Lock(ctx, s.client, r.Round, r.Label, r.Contents)
 	return map[string]any{"locked": file}, err

@@ -7,5 +7,6 @@
 **Cause.** `encoding/json` puts U+FFFD for half a character, and is lenient about the rest.
 
 **Fix.** Calls, and the plans of `ticket batch`, are decoded by the second version of Go's JSON package, which refuses all four. A weight's exponent is expanded exactly.
+Another tester found two more of the kind, which are refused too: a card that is null became an empty one, and `/lock` with no `contents` locked an empty bid.
 
 **Cost.** One more dependency, until Go ships that package. A caller must spell fields as the guide does.

@@ -8,4 +8,6 @@
 
 **Fix.** It is decoded line by line. In both languages a batch is also full at 256 MiB, so that either can open what the other writes.
 
+**Run.** The tester's script pauses the mirror, so the office now refuses its sales. With the released office selling, the new one opened a file of 562 MB, and gave a result after 49 s.
+
 **Cost.** A batch of long plans takes more claims. Node still reads no file over 2 GiB, which only an earlier release could write. It warns of that one and serves the rest, and Go or a relay opens it.

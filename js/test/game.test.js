@@ -95,6 +95,7 @@ test("a player and the server deal the vectors' deck", async (t) => {
   }
 
   match.compare(text);
+  match.compare(match.save());
   const second = (name) => server.commit(chain, name, agreed.terms, 1000).commitment;
   assert.throws(() => match.compare(JSON.stringify(second(agreed.name))), { code: "two-commitments" });
   assert.throws(() => match.compare(JSON.stringify(second("table 8"))), { code: "invalid" });

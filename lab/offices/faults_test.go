@@ -77,7 +77,7 @@ func TestEveryTicketGetsItsReceipt(t *testing.T) {
 		for _, first := range []language{golang, node} {
 			shops.Go(func() error {
 				t.Run(fault.name+"/"+string(first), func(t *testing.T) {
-					s := &shop{T: t, chain: net.Chain.Hash().String(), checker: ticket.NewChecker(c),
+					s := &shop{T: t, chain: net.Chain.Hash().String(), client: c, checker: ticket.NewChecker(c),
 						refusals: map[string]int{}, results: map[draw.Code]*draw.Result{}}
 					for _, mirror := range net.Mirrors {
 						g := newGate(t, mirror.URL)
@@ -100,7 +100,7 @@ func halfDead(s *shop) {
 	s.handOver(syscall.SIGTERM) // a client that stays on time needs no confirmations
 	s.sell(100)
 	sales := s.sold()
-	time.Sleep(time.Until(sales[len(sales)-1].code.ID().Closes().Add(10*time.Second + registry.Window*block)))
+	must(s.client.Wait(s.Context(), s.client.Chain().EarliestRound(sales[len(sales)-1].code.ID())+registry.Window+10))
 	s.sell(20)
 	s.gates[0].open()
 }

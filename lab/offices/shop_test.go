@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/sys/durable"
@@ -34,7 +35,8 @@ type shop struct {
 	gates      []*gate
 	urls       []string
 	volume     *volume.Volume
-	checker    *ticket.Checker // the buyers' own, which no fault reaches
+	client     *client.Client // the buyers' own, which no fault reaches
+	checker    *ticket.Checker
 	office     atomic.Pointer[process]
 
 	mu       sync.Mutex

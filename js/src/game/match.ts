@@ -72,7 +72,9 @@ export class Match {
    * as two-commitments if the server has signed both for one match, which the pair proves to anybody.
    */
   compare(theirs: Document): void {
-    const [a, b] = [this.commitment, parseCommitment(theirs)];
+    const fields = parseSmall(theirs);
+    const isSaved = fields instanceof Map && fields.has("accepted");
+    const [a, b] = [this.commitment, isSaved ? Match.restore(theirs).commitment : parseCommitment(theirs)];
     if (commitmentId(a) === commitmentId(b)) return;
     const same = a.chain === b.chain && a.server === b.server && a.name === b.name;
     check(same, `the other player is in another match, ${quote(b.name)} of server ${b.server}`);
