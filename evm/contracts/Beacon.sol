@@ -34,6 +34,8 @@ contract Beacon {
 
     uint256 private constant HEADER = 296;
     uint256 private constant END_MS = 253402300799999;
+    /// @dev How long a handover can be contested. Its signers' keys may leak in the end, and must then stop nothing.
+    uint256 private constant CONTEST = 7 days;
 
     bytes32 public immutable CHAIN;
     uint256 public immutable START_MS;
@@ -49,6 +51,8 @@ contract Beacon {
     uint64 private acceptedEpochs; // one more than the newest epoch of an accepted round
     mapping(bytes32 id => uint256 numberPlusOne) private known;
     mapping(bytes32 headerAndCertificate => bool passed) private certified;
+    mapping(uint64 epoch => bytes32 root) private roots; // of the epochs that have given a value
+    mapping(uint256 handover => uint256 time) private finalAt;
     mapping(address roster => bool ours) private shelved;
 
     event Shelved(address roster);
@@ -167,6 +171,13 @@ contract Beacon {
             if (next > newest) revert Unknown();
             revert Invalid("not the next epoch's committee");
         }
+        settle(epoch, bytes32(signed[136:168]));
+    }
+
+    /// @dev A root fixes all of an epoch's values, so holding on to the first leaves each round only one.
+    function settle(uint64 epoch, bytes32 root) private {
+        if (roots[epoch] == 0) roots[epoch] = root;
+        if (roots[epoch] != root) revert Invalid("the epoch has given other values");
         if (epoch >= acceptedEpochs) acceptedEpochs = epoch + 1;
     }
 
@@ -176,6 +187,7 @@ contract Beacon {
         bytes32 id = tagged("committee", abi.encodePacked(header[40:72], firstEpoch, keysHash(keys), changes));
         if (id != bytes32(header[72:104])) revert Invalid("not the header's committee");
         if (number < committees.length && committees[number].id == id) return;
+        if (number < committees.length && block.timestamp >= finalAt[number]) revert Invalid("its rival is final");
         if (number < committees.length || acceptedEpochs >= firstEpoch) {
             conflicted = true;
             emit Conflict(id);
@@ -183,6 +195,7 @@ contract Beacon {
         }
         committees.push(Committee(id, firstEpoch, Keys.saveRoster(keys)));
         known[id] = committees.length;
+        finalAt[number] = block.timestamp + CONTEST; // and not by its epoch, which a forger chooses
         emit Handover(number, id, firstEpoch);
     }
 

@@ -100,8 +100,22 @@ test("a raffle takes only its own round, and pays the ticket that the library's 
   await assert.rejects(raffle("enter", [], { value: 10n }), /closed/);
   await assert.rejects(raffle("draw", ofRound(rounds[0])), /another round/);
   await raffle("draw", ofRound(rounds[1]));
-  const winner = Source.from(chain.verifyRound(JSON.stringify(rounds[1]))).die("raffle", 9) - 1;
+  const winner = Source.from(chain.verifyRound(JSON.stringify(rounds[1]))).die(await raffle("label"), 9) - 1;
   await assert.rejects(raffle("collect", [], { from: 9 }), /not the winner/);
   await raffle("collect", [], { from: winner });
   assert.equal((await machine.evm.stateManager.getAccount(person(winner))).balance, 1080n);
+});
+
+test("raffles that close together draw apart", async () => {
+  const [own, chain, winners] = [await Machine.start(), new MadeUp(4, 1), new Set()];
+  const beacon = await own.beacon(chain.info);
+  for (let i = 0; i < 4; i++) {
+    own.now = 0;
+    const raffle = await own.deploy("Raffle", [beacon.address, 1, 60]);
+    for (let from = 0; from < 10; from++) await raffle("enter", [], { from, value: 1n });
+    own.now = 60;
+    await raffle("draw", ofRound(chain.round(Number(await raffle("ROUND")))));
+    winners.add(await raffle("winner"));
+  }
+  assert.ok(winners.size > 1);
 });

@@ -10,8 +10,9 @@ const keyOf = (secret) => G2.Point.BASE.multiplyUnsafe(secret).toHex();
 const filler = tagged("filler", "");
 
 export class MadeUp {
-  constructor(size, rounds) {
-    this.rounds = rounds;
+  /** Chains that differ only in their shift have the same keys, and other values. */
+  constructor(size, rounds, shift = 0) {
+    [this.rounds, this.shift] = [rounds, shift];
     this.secrets = Array.from({ length: size }, (_, i) => BigInt(i + 1));
     const members = this.secrets.map((secret) => ({ name: "m", certificate_key: keyOf(secret) }));
     const timing = { genesis_unix_ms: 0, period_ms: 2000, lookahead_ms: 1, timeout_ms: 1, blocks_per_term: 1 };
@@ -32,11 +33,12 @@ export class MadeUp {
   }
 
   round(round) {
-    const [v, opening] = [keyOf(BigInt(round)), toG1("base", "").multiply(BigInt(round)).toHex()];
+    const secretOf = (number) => BigInt(number + this.shift);
+    const [v, opening] = [keyOf(secretOf(round)), toG1("base", "").multiply(secretOf(round)).toHex()];
     const [epoch, path] = [Math.floor((round - 1) / this.rounds), []];
     let level = Array.from({ length: 2 ** Math.ceil(Math.log2(this.rounds)) }, (_, j) => {
       const number = epoch * this.rounds + j + 1;
-      return j < this.rounds ? tagged("leaf", hex(number, 8) + keyOf(BigInt(number))) : hex(0, 32);
+      return j < this.rounds ? tagged("leaf", hex(number, 8) + keyOf(secretOf(number))) : hex(0, 32);
     });
     for (let j = (round - 1) % this.rounds; level.length > 1; j >>= 1) {
       path.push(level[j ^ 1]);
