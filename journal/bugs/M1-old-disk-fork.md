@@ -78,3 +78,5 @@ A devnet refuses the guard, since its mirrors lie in its members' folder.
 A chain for draws takes three commands, and not two.
 
 **What is left.** A mirror that was restored too, or lies, and is the only one to answer, lets its member vote. So the guide says to name none that could be restored with the member.
+
+**On real processes.** Four members went back to snapshots while their mirror was cut off. With the old wait of 20 s, round 32 got a second value. Now none votes until the mirror is back.

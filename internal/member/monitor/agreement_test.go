@@ -228,3 +228,16 @@ func TestTheTimerAfterAHalt(t *testing.T) {
 		}
 	})
 }
+
+// A write of its signing record that never returns stops a member's votes and its watch, but not its shares.
+func TestAMemberWhoseHeartbeatsHaveStoppedDoesNotCount(t *testing.T) {
+	play(t, func(s *stage) {
+		thaw := make(chan struct{})
+		s.set(actor{frozen: thaw}, 1)
+		if r := s.run(65); r.Members[1].State != status.Silent || r.Margin != 1 {
+			s.t.Error(r.Table())
+		}
+		close(thaw)
+		s.want(s.run(5), status.OnTime, 2)
+	})
+}

@@ -339,7 +339,7 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 		}
 	case m.Says == nil:
 		m.State = status.Starting
-	case p.unanswered > maxAsks:
+	case p.unanswered > maxAsks || p.ticksOld > wordTicks:
 		m.State, m.Detail, ago = status.Silent, status.NotAnswering, min(time.Since(p.heardAt), mon.maxShareGap+askAfter)
 	case misfit != "" && votes:
 		m.State, m.Detail = misfit, why

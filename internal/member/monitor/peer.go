@@ -21,6 +21,8 @@ const (
 	// a heartbeat at every tick. It is silent once it has been asked more than maxAsks times.
 	askAfter = 2 * time.Second
 	maxAsks  = 4
+	// A member may send shares while its agreement hangs on its disk. So its word lapses after this many ticks.
+	wordTicks = int(2 * heartbeatEvery / tick)
 	// A share may take this many ticks longer to arrive than our own took to leave.
 	shareTicks = 2
 )
@@ -38,6 +40,7 @@ type peer struct {
 	// A restart ends a link. So what came on an earlier link may be of an earlier process.
 	condition wire.Condition
 	saidOn    time.Time // the link that condition came on
+	ticksOld  int       // of that condition
 	toldOn    time.Time // the link that our last heartbeat left on
 	upToDate  bool      // it has held the newest block on this link, and kept up since
 
@@ -120,7 +123,7 @@ func (mon *Monitor) observe(p *peer, from int, message wire.Message) {
 		link, newest := mon.LinkedAt(from), max(mon.Head().Certified, mon.height.Load())
 		keptUp := p.upToDate && p.saidOnLink(link) && m.Condition.Certified >= p.condition.Certified
 		p.upToDate = keptUp || m.Condition.Certified >= newest
-		p.saidOn = link
+		p.saidOn, p.ticksOld = link, 0
 		p.takeHeartbeat(m, uint64(mon.Now().UnixMicro()))
 	}
 	p.mu.Unlock()
@@ -209,6 +212,7 @@ func (mon *Monitor) sendHeartbeats(linked []int) {
 	for _, i := range linked {
 		p, link := mon.peer(i), mon.LinkedAt(i)
 		p.mu.Lock()
+		p.ticksOld++
 		doubted := late && time.Since(p.heardAt) > askAfter
 		if doubted {
 			p.unanswered++
