@@ -151,8 +151,9 @@ func TestAServerThatNamedNoTotalIsAskedAgain(t *testing.T) {
 			return before(r)
 		}))
 		chaintest.Must(c.Get(t.Context(), 1))
+		time.Sleep(time.Minute) // by which the first hearing has given up on it
 		caughtUp.Store(true)
-		time.Sleep(time.Hour + time.Minute)
+		time.Sleep(time.Hour)
 		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
 	})
 }
@@ -244,17 +245,17 @@ func TestAServerThatGaveNoLineageIsAskedAgainWithin90Seconds(t *testing.T) {
 		f := newFleet(serving(retired(), 0), serving(retired(), 0), dead)
 		c := newClientOf(changing(), f)
 		chaintest.Must(c.Get(t.Context(), 25))
-		getAfter90Seconds := func() {
+		getAfter90Seconds := func(questions int64) {
 			time.Sleep(90 * time.Second)
 			before := f.lineages.Load()
 			c.Get(t.Context(), 25)
-			if time.Sleep(time.Second); f.lineages.Load()-before != 3 {
+			if time.Sleep(time.Second); f.lineages.Load()-before != questions {
 				t.Errorf("it asked for %d lineages", f.lineages.Load()-before)
 			}
 		}
-		getAfter90Seconds()
+		getAfter90Seconds(3 + 2) // the dead one has been asked twice more by then
 		f.servers[2] = serving(changing(), 3)
-		getAfter90Seconds()
+		getAfter90Seconds(3)
 		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
 	})
 }

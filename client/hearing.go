@@ -21,7 +21,8 @@ import (
 type question struct {
 	hearing uint64 // or 0 if a stream has asked it, and it has been answered
 	at      time.Time
-	present uint64 // the height at that time
+	began   time.Duration // by the listening clock
+	present uint64        // the height at that time
 	heights []uint64
 }
 
@@ -37,6 +38,8 @@ type source struct {
 	checking    int
 	paging      bool
 }
+
+func (src *source) hasFailed() bool { return src.open == nil && src.newest == (spec.Hash{}) }
 
 // hearings is the state of a client's hearings.
 type hearings struct {
@@ -201,7 +204,7 @@ func (c *Client) beginFor(s subject) {
 	c.begin(func(src *source) bool { return c.covering(src, s, at) == nil }, s.strict)
 }
 
-// begin opens a hearing, unless one is under way. It asks the servers that are due, and those that have had no
+// begin opens a hearing, unless one is under way. It asks the servers that are due, have failed, or have had no
 // question about a wanted height. For the others their last answer stands. It returns what is closed when all
 // have answered or run out of time, or else nil. It needs the lock.
 func (c *Client) begin(isDue func(*source) bool, strict bool) (heardAll <-chan struct{}) {
@@ -223,11 +226,14 @@ func (c *Client) begin(isDue func(*source) bool, strict bool) (heardAll <-chan s
 		lacks := func(height uint64) bool {
 			return c.covering(src, subject{height: height, strict: strict}, now.Wall) == nil
 		}
-		if isDue(src) || slices.ContainsFunc(wanted, lacks) {
-			why := c.purposeOfQuestion(server, number)
+		if isNew := slices.ContainsFunc(wanted, lacks); isNew || isDue(src) || src.hasFailed() {
+			why, againAt := c.purposeOfQuestion(server, number), askAgainAt
+			if len(c.servers) == 1 || (strict && src.hasFailed() && !isNew) { // the second is a repetition already
+				againAt = nil
+			}
 			src.open, src.inTimeUntil = q, now.Listened+hearing.Wait
 			c.noteAsked(src, q)
-			requests.Go(func() { c.putAside(src, q, why) })
+			requests.Go(func() { c.putAside(src, q, why, againAt) })
 		} else if src.open == nil {
 			h.machine.Answer(number, src.url, src.newest)
 		}
@@ -321,6 +327,8 @@ func (c *Client) judge(s subject) hearing.Verdict {
 		if c.isOnTime(s, 0) || (!onTime && h.machine.Suffice(h.machine.Judge(claim, now).Confirming)) {
 			h.confirmedUntil = later(h.confirmedUntil, until)
 		}
+	case v.Outcome == hearing.Unconfirmed && v.Left > 0: // [Client.putAside] asks again
+		v.Outcome = hearing.Waiting
 	case v.Outcome == hearing.Unconfirmed:
 		v.Left = h.begunAt + hearing.Patience - now.Listened
 		if v.Left <= 0 {

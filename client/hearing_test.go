@@ -69,30 +69,81 @@ func forgeries() map[uint64]server {
 	return map[uint64]server{25: serving(retired(), 0), 1: serving(otherValues(), 0)}
 }
 
-// No client can tell an honest mirror beside dead ones from a thief beside silenced ones. docs/SECURITY.md states the bound.
-func TestOnlyAReaderWhoseHonestMirrorsAreSilentForItsWholeHearingIsFooled(t *testing.T) {
-	for _, c := range []struct {
-		thieves int
-		bound   time.Duration
-	}{{1, 2500 * time.Millisecond}, {2, 750 * time.Millisecond}} {
-		for round := range forgeries() {
-			start := func(away time.Duration, options ...client.Option) *client.Client {
-				servers := []server{forgeries()[round], forgeries()[round], slow(away, serving(changing(), 3))}
-				return newClientOf(changing(), newFleet(servers[2-c.thieves:]...), options...)
-			}
-			bubble(t, fmt.Sprint(c.thieves, " thieves/round ", round), func(t *testing.T) {
-				wantConflict(t, errorOf(start(c.bound-step).Get(t.Context(), round)))
-				wantConflict(t, errorOf(start(4*time.Second, client.WithConfirmations(c.thieves+1)).Get(t.Context(), round)))
+// away lists the ways in which an honest mirror can be out of reach for a time.
+var away = map[string]func(time.Duration) server{
+	"slow":    func(d time.Duration) server { return slow(d, serving(changing(), 3)) },
+	"busy":    func(d time.Duration) server { return backAfter(d, always(503, nil)) },
+	"limited": func(d time.Duration) server { return backAfter(d, always(429, nil)) },
+	"dead":    func(d time.Duration) server { return backAfter(d, dead) },
+	"garbled": func(d time.Duration) server { return backAfter(d, always(200, []byte("<html>"))) },
+	"empty": func(d time.Duration) server {
+		return backAfter(d, onLineage(always(200, (&spec.Lineage{Total: spec.UnknownTotal}).JSON()), always(503, nil)))
+	},
+}
 
-				fooled, began := start(c.bound+step), time.Now()
-				if _, err := fooled.Get(t.Context(), round); err != nil || time.Since(began) != c.bound {
-					t.Errorf("the read ended after %v, with %v", time.Since(began), err)
+// backAfter allows for the quarter of a second that a repeated question is given for its way.
+func backAfter(d time.Duration, meanwhile server) server {
+	back := time.Now().Add(d - 250*time.Millisecond)
+	return func(r *http.Request) (*http.Response, error) {
+		if time.Now().Before(back) {
+			return meanwhile(r)
+		}
+		return serving(changing(), 3)(r)
+	}
+}
+
+// besideThieves plays a case with one thief and with two, beside one honest mirror. bound is how long a hearing lasts.
+func besideThieves(t *testing.T, play func(t *testing.T, round uint64, thieves int, bound time.Duration, start startBeside)) {
+	for thieves, bound := range map[int]time.Duration{1: 2500 * time.Millisecond, 2: 750 * time.Millisecond} {
+		for round, thief := range forgeries() {
+			for how, honest := range away {
+				bubble(t, fmt.Sprint(thieves, " thieves/round ", round, "/", how), func(t *testing.T) {
+					play(t, round, thieves, bound, func(d time.Duration, options ...client.Option) *client.Client {
+						servers := []server{thief, thief, honest(d)}
+						return newClientOf(changing(), newFleet(servers[2-thieves:]...), options...)
+					})
+				})
+			}
+		}
+	}
+}
+
+type startBeside func(awayFor time.Duration, options ...client.Option) *client.Client
+
+func TestAnHonestMirrorThatIsBackWithinTheHearingPreventsAForgery(t *testing.T) {
+	besideThieves(t, func(t *testing.T, round uint64, thieves int, bound time.Duration, start startBeside) {
+		wantConflict(t, errorOf(start(bound-step).Get(t.Context(), round)))
+		wantConflict(t, errorOf(start(4*time.Second, client.WithConfirmations(thieves+1)).Get(t.Context(), round)))
+	})
+}
+
+func TestAnHonestMirrorThatAnswersAfterTheHearingStopsTheClient(t *testing.T) {
+	for thieves, bound := range map[int]time.Duration{1: 2500 * time.Millisecond, 2: 750 * time.Millisecond} {
+		for round, thief := range forgeries() {
+			bubble(t, fmt.Sprint(thieves, " thieves/round ", round), func(t *testing.T) {
+				servers := []server{thief, thief, away["slow"](bound + step)}
+				c, began := newClientOf(changing(), newFleet(servers[2-thieves:]...)), time.Now()
+				c.Get(t.Context(), round)
+				if took := time.Since(began); took > bound {
+					t.Errorf("the read took %v", took)
 				}
 				time.Sleep(2 * step)
-				wantConflict(t, errorOf(fooled.Get(t.Context(), round)))
+				wantConflict(t, errorOf(c.Get(t.Context(), round)))
 			})
 		}
 	}
+}
+
+// The caller gives up at once, so nobody waits for the hearing. It covers the next call all the same.
+func TestAHearingThatNobodyWaitsForAsksAFailedMirrorAgain(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := newClientOf(changing(), newFleet(forgeries()[1], away["busy"](time.Second)))
+		ctx, cancel := context.WithTimeout(t.Context(), step)
+		defer cancel()
+		c.Get(ctx, 1)
+		time.Sleep(3 * time.Second)
+		wantConflict(t, errorOf(c.Get(t.Context(), 1)))
+	})
 }
 
 // The third server has come back with an old disk, and believes that the first committee is still in office.

@@ -24,3 +24,15 @@ func TestTheNextMirrorSoonTakesASilentOnesRank(t *testing.T) {
 		})
 	})
 }
+
+// No client can tell an honest mirror beside dead ones from a thief beside silenced ones.
+func TestHonestMirrorsThatAreAwayForAWholeHearingLetNoForgeryThrough(t *testing.T) {
+	if known.Bug(t, "G3", `forged round \d+ was returned`) {
+		return
+	}
+	besideThieves(t, func(t *testing.T, round uint64, _ int, bound time.Duration, start startBeside) {
+		if _, err := start(bound+step).Get(t.Context(), round); err == nil {
+			t.Errorf("forged round %d was returned", round)
+		}
+	})
+}

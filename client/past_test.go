@@ -437,7 +437,7 @@ func keyless(n *chaintest.Network) map[string]server {
 
 func TestBadServersCostAReadOfARetiredBlockLessThanASecond(t *testing.T) {
 	for name, bad := range keyless(longPast()) {
-		byEitherRule(t, name, name == "silent" || name == "silent on pins", func(t *testing.T, rule client.Option, limit time.Duration) {
+		byEitherRule(t, name, name == "silent" || name == "silent on pins" || name == "dead", func(t *testing.T, rule client.Option, limit time.Duration) {
 			start := time.Now()
 			_, err := newClientOf(longPast(), newFleet(bad, bad, bad, archiveOf(longPast(), 1)), rule).Get(t.Context(), 1)
 			if took := time.Since(start); err != nil || took >= limit {
@@ -463,14 +463,14 @@ func TestABlockIsComparedOnceAndOnlyIfItsSealIsARetiredCommittees(t *testing.T) 
 
 func TestAServerThatGaveNoSealIsAskedAgain(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
-		back := time.Now().Add(time.Second)
+		back := time.Now().Add(3 * time.Second) // after the first hearing
 		c := newClientOf(changing(), newFleet(serving(otherValues(), 0), func(r *http.Request) (*http.Response, error) {
 			if (isSeal(r) || asksForPins(r)) && time.Now().Before(back) {
 				return dead(r)
 			}
 			return farAndHonest()(r)
 		}))
-		chaintest.Must(c.Get(t.Context(), 1))
+		c.Get(t.Context(), 1)
 		time.Sleep(time.Minute)
 		wantConflict(t, errorOf(c.Get(t.Context(), 1)))
 	})

@@ -23,7 +23,7 @@ const (
 // even by a machine that is frozen meanwhile, and wakes with its clocks where they were. It needs the lock.
 func (c *Client) newQuestion(number uint64, wanted []uint64) *question {
 	now, round := c.hearings.clock.now(), c.present()
-	q := &question{hearing: number, at: now, present: c.heightOf(round)}
+	q := &question{hearing: number, at: now, began: c.clock.now(), present: c.heightOf(round)}
 	if len(c.servers) > 1 {
 		last := min(c.heightOf(round+uint64(c.span()/c.chain.Period())+1), q.present+mostNear-3)
 		q.heights = slices.Concat(wanted, heightsFrom(c.heightOf(max(2, round)-2), last)) // the latest round may be behind
@@ -58,8 +58,13 @@ func (c *Client) purposeOfQuestion(server int, number uint64) purpose {
 	return purpose{kind: questioning, oneOff: !needed}
 }
 
+// askAgainAt are the ages of a question at which a server that has failed gets it again.
+// Its answers can then be in time for both of the hearing's waits.
+var askAgainAt = []time.Duration{hearing.Wait - hedge, hearing.Patience / 2, hearing.Patience - hedge}
+
 // putAside puts a hearing's question, and tells the machine how that has ended.
-func (c *Client) putAside(src *source, q *question, why purpose) {
+// A server that has failed is asked again even if no call is waiting, since the hearing will cover later calls too.
+func (c *Client) putAside(src *source, q *question, why purpose, againAt []time.Duration) {
 	ctx, cancel := context.WithCancel(why.attach(context.Background()))
 	defer cancel()
 	defer c.clock.afterFunc(questionTimeout, cancel).stop()
@@ -76,6 +81,26 @@ func (c *Client) putAside(src *source, q *question, why purpose) {
 	}
 	h.machine.Answer(number, src.url, named)
 	h.wake()
+	age := c.clock.now() - q.began
+	next := slices.IndexFunc(againAt, func(at time.Duration) bool { return at > age })
+	if named == (spec.Hash{}) && next >= 0 {
+		c.clock.afterFunc(againAt[next]-age, func() { c.putAgain(src, q, why, againAt) })
+	}
+}
+
+// putAgain lets the answer count for the newest hearing, unless that has a question of its own under way.
+func (c *Client) putAgain(src *source, q *question, why purpose, againAt []time.Duration) {
+	h := c.hearings
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if c.lineage.conflict() != nil {
+		return
+	}
+	if src.open == nil {
+		src.open = q
+	}
+	src.inTimeUntil = max(src.inTimeUntil, c.clock.now()+hedge)
+	go c.putAside(src, q, why, againAt)
 }
 
 // put returns the committee that a server names as its newest, or zero, and whether it has shown its whole lineage.

@@ -155,9 +155,13 @@ func TestTheLastStreamCannotHideARoundThatItsMirrorHas(t *testing.T) {
 			}
 			return honest(r)
 		}), dead).client()
-		watch(t, c, 3, 9, time.Second-step)
+		watch(t, c, 3, 3, firstWithoutAMajority)
+		watch(t, c, 4, 9, time.Second-step)
 	})
 }
+
+// firstWithoutAMajority is how late a hearing makes the round of a client that starts half a period before it is due.
+const firstWithoutAMajority = 2500*time.Millisecond - period/2
 
 // The other mirror refuses streams, and is the first to answer reads, which it calls overdue.
 func TestALiarCannotCoverForTheLastStream(t *testing.T) {
@@ -165,7 +169,9 @@ func TestALiarCannotCoverForTheLastStream(t *testing.T) {
 		advanceTo(2)
 		liar := always(http.StatusServiceUnavailable, []byte(`{"overdue":true}`))
 		good := stuckOnce(onReads(slow(300*time.Millisecond, honest)))
-		watch(t, newFleet(good, liar).client(), 3, 9, 1300*time.Millisecond)
+		c := newFleet(good, liar).client()
+		watch(t, c, 3, 3, firstWithoutAMajority)
+		watch(t, c, 4, 9, 1300*time.Millisecond)
 	})
 }
 

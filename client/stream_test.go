@@ -123,7 +123,12 @@ func TestBadServersCostAWaiterABoundedTime(t *testing.T) {
 	} {
 		bubble(t, name, func(t *testing.T) {
 			advanceTo(8)
-			watch(t, newFleet(append(slices.Repeat([]server{test.bad}, 6), honest)...).client(), 9, 9, test.allowed)
+			f := newFleet(append(slices.Repeat([]server{test.bad}, 6), honest)...)
+			watch(t, f.client(), 9, 9, max(test.allowed, firstWithoutAMajority))
+		})
+		bubble(t, name+", with any one", func(t *testing.T) {
+			advanceTo(8)
+			watch(t, newFleet(append(slices.Repeat([]server{test.bad}, 6), honest)...).client(anyOne), 9, 9, test.allowed)
 		})
 		bubble(t, name+", unless a good one is pinned", func(t *testing.T) {
 			advanceTo(8)
@@ -153,7 +158,7 @@ func TestServersWhoseHandshakesHangCostASingleCallABoundedTime(t *testing.T) {
 
 func TestBadServersThatShakeHandsCostLessThanASecond(t *testing.T) {
 	for kind, bad := range map[string]server{"silent": silent, "forging": forger, "stale": stuckAt(2), "busy": always(503, nil)} {
-		byEitherRule(t, kind, kind == "silent", func(t *testing.T, rule client.Option, limit time.Duration) {
+		byEitherRule(t, kind, kind == "silent" || kind == "busy", func(t *testing.T, rule client.Option, limit time.Duration) {
 			advanceTo(9)
 			start := time.Now()
 			r, err := append(startMirrors(t, 6, bad), startMirror(t, honest)).clientOf(reader(), rule).Latest(t.Context())

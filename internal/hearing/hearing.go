@@ -29,7 +29,7 @@ const Itself = "itself"
 type Role struct {
 	// K is how many machines must confirm what a late verifier takes. Zero means over half of the sources.
 	K int
-	// Pinned sources are trusted, so that one of them counts for K.
+	// Pinned sources are trusted, so that one of them counts for K, unless another source has proved a rival.
 	Pinned []string
 	// TakesSides is for a member. In a conflict it follows the side that K confirm, where others stop.
 	TakesSides bool
@@ -135,6 +135,7 @@ func (m *Machine) row(source string) *row {
 
 // Answer ends a hearing's request to a source, however late. newest is the committee that the
 // source has named as its newest, or zero if it has failed. Report its facts first.
+// A source that has failed has not been heard, and may be asked again in the same hearing.
 func (m *Machine) Answer(hearing uint64, source string, newest spec.Hash) {
 	r := m.row(source)
 	r.ended = max(r.ended, hearing)
@@ -151,9 +152,19 @@ func (m *Machine) Prove(source string, facts ...Fact) {
 }
 
 // Forget drops the facts that are no longer needed. Do so for a [Successor] once its handover is held.
+// The first headers then go too. They were checked against a shorter lineage, and one that the handover refutes
+// must not stay a rival.
 func (m *Machine) Forget(done func(Topic) bool) {
+	var handedOver bool
 	for _, r := range m.rows {
-		maps.DeleteFunc(r.proved, func(topic Topic, _ spec.Hash) bool { return done(topic) })
+		for topic := range r.proved {
+			handedOver = handedOver || (topic.Kind == Successor && done(topic))
+		}
+	}
+	for _, r := range m.rows {
+		maps.DeleteFunc(r.proved, func(topic Topic, _ spec.Hash) bool {
+			return done(topic) || (handedOver && topic.Kind == FirstHeader)
+		})
 	}
 }
 

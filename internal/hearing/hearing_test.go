@@ -38,6 +38,8 @@ func TestALateVerifierWaitsForAllAndNeedsAMajority(t *testing.T) {
 	want(t, m, c, Wait-1, Waiting)
 	want(t, m, c, Wait, Take)
 	m.Answer(1, "c", spec.Hash{})
+	want(t, m, c, 0, Unconfirmed)
+	m.Answer(1, "c", other)
 	want(t, m, c, 0, Take)
 }
 

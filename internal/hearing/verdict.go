@@ -33,7 +33,8 @@ const (
 	Waiting
 	// Take says that it may be taken.
 	Take
-	// Unconfirmed says that it lacks K confirmations. Answers that come later still count, as do those of later hearings.
+	// Unconfirmed says to ask those again that have not confirmed it. Late answers count, as do those of later hearings.
+	// If [Verdict.Left] is set, it waits only for sources that have failed, and for no longer. Otherwise it lacks K.
 	Unconfirmed
 	// Outdated says that a source has proved a handover that the verifier lacks. That must be settled first.
 	Outdated
@@ -47,7 +48,7 @@ type Verdict struct {
 	Left    time.Duration // of the wait
 	// Confirming are the sources that confirm the claim, and Rivals those that have proved something else in its place.
 	Confirming, Rivals []string
-	Pending            int // sources that have yet to answer
+	Pending            int // sources whose answers are still awaited
 }
 
 // Judge applies the rules to a claim. It changes nothing.
@@ -73,16 +74,37 @@ func (m *Machine) Judge(c Claim, now Now) Verdict {
 		v.Outcome = Conflict
 	case c.Fact.Kind != Successor && m.hasHeardOfSuccessor(c.Newest):
 		v.Outcome = Outdated
-	case m.Suffice(v.Confirming) && !m.Suffice(v.Rivals), !contested && !m.IsLate(now):
+	case contested && m.areK(v.Confirming) && !m.Suffice(v.Rivals): // a pin can keep a side out, but not put one in
 		v.Outcome = Take
-	case contested || !c.Hurried:
+	case contested:
 		v.Outcome = Unconfirmed
-	case v.Pending > 0 && m.left(c.Hearing, Patience, now) > 0:
-		v.Outcome, v.Left = Waiting, m.left(c.Hearing, Patience, now)
-	default:
+	case !m.IsLate(now), m.TakesSides && m.Suffice(v.Confirming): // a member's K are more than can collude
 		v.Outcome = Take
+	case m.Suffice(v.Confirming):
+		m.takeAfter(Wait, c, now, &v)
+	case c.Hurried:
+		m.takeAfter(Patience, c, now, &v)
+	default:
+		v.Outcome = Unconfirmed
 	}
 	return v
+}
+
+// takeAfter takes a claim once every source has been heard, or has had some time. One that has failed gets as long
+// as one that is silent, or whoever could make honest sources fail for a moment would be rid of them.
+func (m *Machine) takeAfter(limit time.Duration, c Claim, now Now, v *Verdict) {
+	failed := len(m.those(func(r *row) bool {
+		_, proved := r.proved[c.Fact.Topic]
+		return r.ended >= c.Hearing && r.named < c.Hearing && !proved && r.machine != Itself
+	}))
+	switch left := m.left(c.Hearing, limit, now); {
+	case left == 0 || failed+v.Pending == 0:
+		v.Outcome = Take
+	case failed == 0:
+		v.Outcome, v.Left = Waiting, left
+	default:
+		v.Outcome, v.Left, v.Pending = Unconfirmed, left, v.Pending+failed
+	}
 }
 
 func (m *Machine) hasHeardOfSuccessor(committee uint64) bool {
@@ -95,8 +117,10 @@ func (m *Machine) Needed() int { return cmp.Or(m.K, len(m.sources)/2+1) }
 // Suffice reports whether some sources are K machines, or one of them is pinned.
 func (m *Machine) Suffice(sources []string) bool {
 	isPinned := func(source string) bool { return slices.Contains(m.Pinned, source) }
-	return m.Count(sources) >= m.Needed() || slices.ContainsFunc(sources, isPinned)
+	return m.areK(sources) || slices.ContainsFunc(sources, isPinned)
 }
+
+func (m *Machine) areK(sources []string) bool { return m.Count(sources) >= m.Needed() }
 
 // Count returns how many other machines stand behind some sources. Give it one side of a question at a time,
 // so that a colluder cannot take a source's say away by pointing its own name at that source.

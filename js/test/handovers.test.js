@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Chain, Client } from "tallyglass";
 import * as draw from "tallyglass/draw";
 import { afterListening } from "../dist/client/http.js";
+import { knownBug } from "./known.js";
 import { answerOfLineage, brief, lineageOf } from "./lineage.js";
 import { inThisOrder } from "./order.js";
 import { copyOf, GREETING } from "./stream.js";
@@ -402,12 +403,41 @@ describe("a client", () => {
     ]);
   });
 
-  // No client can tell an honest mirror beside dead ones from a thief beside silenced ones. SECURITY.md states the bound.
-  test("is fooled if the honest server takes three seconds, unless it waits for confirmations", async () => {
-    const net = network({ lineage: [], own: forged }, { lineage: handovers, before: taking(3000) });
-    const [round] = await Promise.all([net.client(0).get(9), isNotFooled(net.client(0, { confirmations: 2 }))]);
-    assert.deepEqual(round, JSON.parse(forged["/v1/rounds/9"]));
+  test("is not fooled if the honest servers fail at first", async () => {
+    for (const [thief, round] of [
+      [{ lineage: [], own: forged }, 9],
+      [{ lineage: handovers, own: rewritten }, 1],
+    ]) {
+      const failing = (times) => ({
+        lineage: handovers,
+        before: () => times-- > 0 && Promise.reject(new Error("down")),
+      });
+      for (const servers of [
+        [thief, failing(2), failing(2)],
+        [thief, thief, failing(1)],
+      ]) {
+        const given = await network(...servers)
+          .client(0)
+          .get(round)
+          .catch((error) => assert.equal(error.code, "conflict"));
+        assert.notDeepEqual(given, JSON.parse(thief.own[`/v1/rounds/${round}`]), "it gave the forged round");
+      }
+    }
   });
+
+  const besideATooSlowOne = () => network({ lineage: [], own: forged }, { lineage: handovers, before: taking(3000) });
+
+  test("is not fooled by a slower honest server, if it waits for confirmations", () =>
+    isNotFooled(besideATooSlowOne().client(0, { confirmations: 2 })));
+
+  // No client can tell an honest mirror beside dead ones from a thief beside silenced ones.
+  test(
+    "is not fooled if the honest server is down for a whole hearing",
+    knownBug("G3", /it gave the forged round/, () => {
+      const down = { lineage: handovers, before: () => Promise.reject(new Error("down")) };
+      return isNotFooled(network({ lineage: [], own: forged }, down).client(0));
+    }),
+  );
 
   test("does not count an honest server that is behind as confirming a thief", async () => {
     const [behind, honest] = [{ lineage: [] }, { lineage: handovers, before: taking(1500) }];
@@ -496,7 +526,8 @@ describe("a client", () => {
     const client = net.client(0, { committee: knowing(3).progress.committee });
     await client.get(13).catch(assert.ifError);
     const firstPages = net.asked.filter(({ search }) => /^\?from=1(&heights|$)/.test(search));
-    assert.equal(firstPages.length, 2, "it gave up on the comparison, and began again");
+    const ofTheTeacher = firstPages.filter(({ server }) => server === "s1");
+    assert.equal(ofTheTeacher.length, 1, "it gave up on the comparison, and began again");
   });
 
   test("asks again within 90 s if the honest server named no total at first", async () => {

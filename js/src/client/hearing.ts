@@ -32,7 +32,7 @@ export interface Claim {
 
 export interface Verdict {
   outcome: "ask" | "waiting" | "take" | "unconfirmed" | "conflict";
-  /** Of the wait. */
+  /** Of the wait. An unconfirmed claim that has some left waits only for sources that have failed. */
   left: number;
   confirming: number[];
 }
@@ -104,10 +104,13 @@ export class Machine {
     const confirming = this.#rows.flatMap((row, source) => (confirms(row) ? [source] : []));
     const verdict = (outcome: Verdict["outcome"], left = 0) => ({ outcome, left, confirming });
     if (contested) return verdict("conflict");
-    if (this.suffice(confirming) || onTime) return verdict("take");
-    if (!hurried) return verdict("unconfirmed");
-    const left = this.#isPending(hearing) ? this.#left(hearing, PATIENCE, now) : 0;
-    return left > 0 ? verdict("waiting", left) : verdict("take");
+    if (onTime) return verdict("take");
+    if (!hurried && !this.suffice(confirming)) return verdict("unconfirmed");
+    // A source that has failed gets as long as a silent one, or whoever could make it fail would be rid of it.
+    const left = this.#left(hearing, this.suffice(confirming) ? WAIT : PATIENCE, now);
+    const hasFailed = ({ ended, named, proved }: Row) => ended >= hearing && named < hearing && !proved.has(height);
+    if (left > 0 && this.#rows.some(hasFailed)) return verdict("unconfirmed", left);
+    return left > 0 && this.#isPending(hearing) ? verdict("waiting", left) : verdict("take");
   }
 
   #isPending(hearing: number): boolean {

@@ -12,6 +12,8 @@ import type { Servers } from "./servers.js";
 const [MOST_PINS, MOST_NEAR] = [256, 16];
 /** How long a question may teach nothing. Answers do not wait so long, but what it brings still counts. */
 const QUESTION_TIMEOUT = 5000;
+/** The ages of a question at which a server that has failed gets it again, in time for both of a hearing's waits. */
+const ASK_AGAIN_AT = [WAIT - 250, PATIENCE / 2, PATIENCE - 250];
 /** How often a caller that waits for a round looks whether a hearing will be needed. */
 const LOOK = 500;
 /** So many connections stay open after a hearing, for the first reads and streams. */
@@ -65,6 +67,8 @@ export class Hearings {
   /** The heights for the next hearing. */
   readonly #wanted = new Set<number>();
   readonly #waiters = new Set<() => void>();
+  /** The questions that servers have failed, and when each is put again. */
+  #retries: { at: number; put: () => void }[] = [];
   #begunAt = 0;
   #sweptAt = -Infinity;
   /** The client is on time until then. Only the second goes back to a hearing in which K showed their pins. */
@@ -295,8 +299,9 @@ export class Hearings {
       this.#sweep();
     }
     if (outcome !== "unconfirmed") return verdict;
+    if (verdict.left > 0) return { ...verdict, outcome: "waiting" }; // #putAside asks again
     if (now < this.#begunAt + PATIENCE) return { ...verdict, left: this.#begunAt + PATIENCE - now };
-    this.#begin((_, mirror) => !confirming.includes(mirror), strict, Math.max(1, height));
+    this.#begin((_, mirror) => !confirming.includes(mirror), strict, Math.max(1, height), []);
     return { ...verdict, left: WAIT };
   }
 
@@ -315,10 +320,15 @@ export class Hearings {
   }
 
   /**
-   * Opens a hearing, unless one is under way. It asks the servers that are due, and those that have had no question
-   * about a wanted height. For the others their last answer stands.
+   * Opens a hearing, unless one is under way. It asks the servers that are due, have failed, or have had no question
+   * about a wanted height. For the others their last answer stands. Those that fail are asked again at some ages.
    */
-  #begin(isDue: (source: Source, mirror: number) => boolean, strict?: boolean, first = 0): boolean {
+  #begin(
+    isDue: (source: Source, mirror: number) => boolean,
+    strict?: boolean,
+    first = 0,
+    ages = ASK_AGAIN_AT,
+  ): boolean {
     const now = this.#listened.now();
     if (!this.#machine.begin(now)) return false;
     const wanted = [first, ...this.#wanted].slice(0, MOST_PINS - MOST_NEAR);
@@ -326,13 +336,15 @@ export class Hearings {
     const question = this.#question(this.#machine.begun, wanted);
     // The client will use some of these connections again, and more questions about the past are likely to follow.
     const kept = wanted.some((height) => this.hasSuccessor(height)) ? Infinity : KEPT_CONNECTIONS;
+    const againAt = this.#sources.length > 1 ? ages.map((age) => now + age) : [];
     this.#begunAt = now;
     this.servers.inOrder().forEach((mirror, place) => {
       const source = this.#sources[mirror];
       const lacks = (height: number) => !this.#covering(source, { height, strict }, question.at);
-      if (isDue(source, mirror) || wanted.some(lacks)) {
+      const hasFailed = !source.open && !source.newest;
+      if (isDue(source, mirror) || hasFailed || wanted.some(lacks)) {
         this.#noteAsked(source, question);
-        source.open = { question, done: this.#putAside(mirror, question, place >= kept) };
+        source.open = { question, done: this.#putAside(mirror, question, place >= kept, againAt) };
       } else if (!source.open) this.#machine.answer(question.hearing, mirror, source.newest);
     });
     if (this.#sources.some(({ open }) => open)) this.#listened.listen(() => this.#goOn());
@@ -341,7 +353,10 @@ export class Hearings {
 
   /** Follows a beat or an answer. The next hearing begins at once, if reads of a retired committee's time need it. */
   #goOn(): void {
-    if (!this.#sources.some(({ open }) => open)) this.#listened.rest();
+    const [now, retries] = [this.#listened.now(), this.#retries];
+    this.#retries = retries.filter(({ at }) => at > now);
+    for (const { at, put } of retries) if (at <= now) put();
+    if (this.#retries.length === 0 && !this.#sources.some(({ open }) => open)) this.#listened.rest();
     if (this.#machine.isOver(this.#machine.begun, this.#listened.now())) {
       const isHeard = (height: number) => this.#hearingFor({ height }, this.#clock.now()) <= this.#machine.begun;
       for (const height of this.#wanted) if (!this.hasSuccessor(height) || isHeard(height)) this.#wanted.delete(height);
@@ -372,8 +387,11 @@ export class Hearings {
     source.asked = [...source.asked.filter(({ at }) => question.at - at < this.#span), question];
   }
 
-  /** Puts a hearing's question for as long as that teaches something, and tells the machine how it has ended. */
-  async #putAside(mirror: number, question: Question, once: boolean): Promise<void> {
+  /**
+   * Puts a hearing's question for as long as that teaches something, and tells the machine how it has ended. A server
+   * that has failed is asked again even if no call is waiting, since the hearing will cover later calls too.
+   */
+  async #putAside(mirror: number, question: Question, once: boolean, againAt: number[]): Promise<void> {
     const [source, ended] = [this.#sources[mirror], new AbortController()];
     const expire = () => {
       if (source.checking === 0 && this.#listened.now() - source.taughtAt >= QUESTION_TIMEOUT) ended.abort();
@@ -389,6 +407,12 @@ export class Hearings {
     const isNewest = source.open?.question === question;
     if (isNewest) [source.open, source.newest] = [undefined, named];
     this.#machine.answer(isNewest ? this.#machine.begun : question.hearing, mirror, named);
+    const at = againAt.find((at) => at > this.#listened.now());
+    const put = () => {
+      const done = this.#putAside(mirror, question, once, againAt);
+      source.open ??= { question, done };
+    };
+    if (!named && at !== undefined) this.#retries.push({ at, put });
     this.#goOn();
     if (failure && !ended.signal.aborted) this.servers.report(mirror, failure as TallyglassError);
   }
