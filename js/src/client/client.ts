@@ -6,7 +6,7 @@ import type { Shares } from "../beacon/shares.js";
 import type { Transcript } from "../beacon/transcript.js";
 import { fromHex } from "../bytes.js";
 import { isLack, TallyglassError } from "../errors.js";
-import { hex } from "../json.js";
+import { hex, parse } from "../json.js";
 import { CLAIM_SIZE, readClaim } from "../registry/claim.js";
 import { parseId } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
@@ -28,6 +28,8 @@ export interface CallOptions {
 }
 
 export interface WaitOptions extends CallOptions {
+  /** @internal Hears that a final stamp is verified, before it is confirmed. That is no ground for a result. */
+  onSighted?: () => void;
   /** Hears after each try that there is no final stamp yet. */
   onWait?: (waiting: Waiting) => void;
 }
@@ -64,6 +66,8 @@ const MOST_TILES = 8;
 const SETTLING = 250;
 /** How overdue a round may be before the one before it is stale. */
 const TOLERANCE = 3000;
+/** How long a silent server can hold up a check of the clock, and for how long one such check serves all callers. */
+const [SURVEY_TIME, SURVEY_LIFE] = [1000, 10_000];
 /** How long before a round is due the client prepares for it. */
 const LEAD = 20_000;
 /** How often a hidden page asks for a round that its clock calls early. No stream would show it that the clock is slow. */
@@ -98,6 +102,7 @@ export class Client {
   #slow = 0;
   /** By the same rule, the true time is at least this far ahead of performance.now(), which nobody can set back. */
   #origin = -Infinity;
+  #survey?: { began: number; slow: Promise<number> };
   #hasWaited = false;
 
   /** For a caller that already has the chain. It sends nothing. */
@@ -455,6 +460,32 @@ export class Client {
   }
 
   /**
+   * How many milliseconds slow the servers' latest rounds prove the clock to be, at least. It asks every server, since
+   * `latest` takes the first round that is current by the clock, and a server that is behind has one for a slow clock.
+   * It waits a second at most, and asks again only after ten.
+   */
+  async clockLag({ signal }: CallOptions = {}): Promise<number> {
+    const began = this.#servers.now();
+    if (!this.#survey || began < this.#survey.began || began - this.#survey.began >= SURVEY_LIFE) {
+      const proofs = this.#servers.urls.map((_, mirror) => {
+        const over = AbortSignal.timeout(SURVEY_TIME);
+        return orAbort(this.#lagBy(this.#servers.getter(mirror, over)), over).catch(() => 0);
+      });
+      this.#survey = { began, slow: Promise.all(proofs).then((lags) => Math.max(...lags)) };
+    }
+    return orAbort(this.#survey.slow, signal);
+  }
+
+  async #lagBy(get: Get): Promise<number> {
+    const body = await get("/v1/rounds/latest", MAX_ROUND);
+    const [came, fields] = [this.#servers.now(), parse(body)];
+    // Only a round that is early needs verifying.
+    if (!(fields instanceof Map) || Number(fields.get("round")) <= this.roundAt(came)) return 0;
+    await this.#seals.screen(body, get);
+    return +this.due(this.chain.verifyRound(body).round) - came;
+  }
+
+  /**
    * How many milliseconds before its rounds a block is made. A motion can change that, so call this before you make a
    * plan. It fetches the known committees' changes from any server, and so works while all of them are restarting.
    */
@@ -480,18 +511,18 @@ export class Client {
   }
 
   /** The same, as soon as it is final. Like wait, this outlasts every failure. */
-  async finalStamp(id: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
-    return this.#registry.settle(parseId(id), undefined, onWait, signal);
+  async finalStamp(id: string, options: WaitOptions = {}): Promise<Stamp> {
+    return this.#registry.settle(parseId(id), undefined, options);
   }
 
   /**
    * Sends a signed claim again and again until a stamp proves that it is registered, which takes about two blocks. It
    * fails only if a stamp proves that it never will be, as `taken` or `void`. Ending it and calling it again does no harm.
    */
-  async register(signed: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
+  async register(signed: string, options: WaitOptions = {}): Promise<Stamp> {
     const bytes = fromHex(hex(CLAIM_SIZE + 64)(signed, "a signed claim"));
     const { id, hash } = readClaim(this.chain.lineage.params.chain, bytes.subarray(0, CLAIM_SIZE));
-    const stamp = await this.#registry.settle(id, signed, onWait, signal);
+    const stamp = await this.#registry.settle(id, signed, options);
     if (!stamp.claim) throw new TallyglassError("void", `the draw ${id} is void: no plan was registered in time`);
     if (stamp.claim.hash === hash) return stamp;
     throw new TallyglassError("taken", `the draw ${id} already has a plan with another list, ${stamp.claim.hash}`);
