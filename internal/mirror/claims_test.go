@@ -50,7 +50,6 @@ func TestAClaimGoesOnlyToUpstreamsThatGiveRounds(t *testing.T) {
 		members, urls = append(members, member), append(urls, member.URL)
 	}
 	live := members[3]
-	urls[0], urls[3] = urls[3], urls[0] // or a mirror that starts would wait for more to confirm its blocks
 	live.Open(4)
 	m := start(t, config(t.TempDir(), live.Now, urls...))
 	m.awaitStatus("/v1/rounds/4", 200)
