@@ -92,6 +92,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
 - [A chain for draws](chain-for-draws.md)
+- [Keeping every ticket](keeping-every-ticket.md)
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)
 - [Claims with parts: series, batches and tickets](claims-with-parts.md)
 - [Attacking tickets, leases and tiles](attacking-tickets-and-leases.md)
@@ -121,6 +122,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Rigged draws that looked fair](rigged-draws.md) (version 2)
 - [Real lists, real games and private lists](real-lists.md)
 - [Importing a list is a step of its own](importing-lists.md)
+- [Reading what people see](reading-what-people-see.md)
 - [Running a lotto](running-a-lotto.md)
 - [Ten million entrants](ten-million-entrants.md)
 - [The page](page.md)
@@ -286,6 +288,31 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [T13](bugs/T13-name-like-json.md) | An entrant's name turned an honest draw red | fixed | a tester |
 | [W1](bugs/W1-first-entrant-dropped.md) | The page left the first entrant out of a list with no titles | fixed | a tester |
 | [LM1](bugs/LM1-row-like-an-entrant.md) | A row that is shaped like an entrant is drawn | fixed for workbooks; a limit in plain text | a tester |
+| [PG1](bugs/PG1-header-drawn.md) | A header or a footer was drawn | fixed | a tester |
+| [PG2](bugs/PG2-one-word-chooses-the-column.md) | One known word chose the wrong column | fixed | a tester |
+| [DT6](bugs/DT6-tickets-after-row-1000.md) | Tickets were ignored if the first 1,000 rows held 1 | fixed | a tester |
+| [PU4](bugs/PU4-date-as-tickets.md) | An East Asian date counted as 46,024 tickets | fixed | a tester |
+| [DT10](bugs/DT10-formula-row-vanishes.md) | A formula with no stored value vanished (also PU3) | fixed | a tester |
+| [DT11](bugs/DT11-ditto-marks.md) | Two ditto marks swallowed the entrants between them | fixed | a tester |
+| [PU8](bugs/PU8-unread-cells.md) | Cells that a library could not read were empty (also PU16) | fixed | a tester |
+| [PU9](bugs/PU9-hidden-first-row.md) | Go missed a hidden first row | fixed | a tester |
+| [DT7](bugs/DT7-hidden-row-passes.md) | A checker said nothing of a hidden row that counted | fixed | a tester |
+| [DT8](bugs/DT8-json-hides-dropped-rows.md) | `verify --json` did not show a dropped entrant | fixed | a tester |
+| [DT9](bugs/DT9-formula-in-results.md) | An entrant's name ran as a formula in the table of results | fixed | a tester |
+| [DT12](bugs/DT12-typescript-reads-otherwise.md) | TypeScript read workbooks otherwise than Go (also PU5, PU6, PU7 and half of KB7) | fixed | a tester |
+| [PG8](bugs/PG8-cells-not-as-shown.md) | A workbook's cells were not read as they are shown (also DT13) | fixed | a tester |
+| [DT14](bugs/DT14-honest-bets-invalid.md) | An honest lotto was invalid with its own file of bets | fixed | a tester |
+| [DT20](bugs/DT20-small-workbook-takes-gigabytes.md) | A workbook of 5 KB took 3 GiB | fixed | a tester |
+| [PG9](bugs/PG9-sound-list-refused.md) | A plain list of eight was refused | fixed | a tester |
+| [PG3](bugs/PG3-record-names-losers.md) | A private raffle's printed record named losers | fixed | a tester |
+| [PG4](bugs/PG4-late-draw-green.md) | A late draw was green from its receipt | fixed | a tester |
+| [PG5](bugs/PG5-forged-files-checked.md) | Forged files were called checked | fixed | a tester |
+| [PG6](bugs/PG6-honest-draw-rigged.md) | An honest draw was called rigged | fixed | a tester |
+| [PG7](bugs/PG7-time-between-rounds.md) | The page and `get` gave different rounds for one time | fixed | a tester |
+| [PG10](bugs/PG10-no-time-to-publish.md) | The default closing time could be 0 s away | fixed | a tester |
+| [PG11](bugs/PG11-private-list-public-name.md) | A private list was saved under a public name | fixed | a tester |
+| [PG12](bugs/PG12-second-proofs-hide.md) | A second true file of proofs hid an entrant | fixed | a tester |
+| [NC1](bugs/NC1-lotto-told-to-draw-again.md) | An honest lotto was told to draw again | fixed | a tester |
 | [LM2](bugs/LM2-entrant-like-a-sum.md) | A file passes with an entrant who looks like a sum | fixed | a tester |
 | [W2](bugs/W2-total-row-drawn.md) | A "Total" row was drawn, and a column of tickets was ignored | fixed | a tester |
 | [W3](bugs/W3-list-sent-unseen.md) | `draw commit` showed its reading of the list only as it sent it | fixed | a tester |
@@ -378,6 +405,21 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AQ4](bugs/AQ4-short-list-lowers-f.md) | A short list of peers lets fewer thieves end a member | fixed | a review |
 | [AS4](bugs/AS4-longer-lookahead.md) | An old folder took a seal back after a motion had lengthened the lookahead | fixed | a tester |
 | [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed | a tester |
+| [OT5](bugs/OT5-destroy-takes-waiting-keys.md) | `keys destroy` shredded the last copy of a waiting renewal's keys | fixed | a tester |
+| [OT13](bugs/OT13-hidden-copy-of-keys.md) | A killed backup left a hidden copy of the keys | fixed | a tester |
+| [OT12](bugs/OT12-setup-cannot-be-repeated.md) | A setup that failed while it made the keys could not be run again | fixed | a tester |
+| [KB8](bugs/KB8-export-over-a-damaged-tile.md) | A repeated export succeeded over a damaged tile | fixed | a review |
+| [DR7](bugs/DR7-unsafe-resume.md) | A resume that was enough for a fork was only warned of, and in a split not even that | fixed | a review |
+| [DR5](bugs/DR5-growth.md) | Growth handed an old quorum to those that may collude | fixed | a review |
+| [OT1](bugs/OT1-collector-chooses-addresses.md) | The collector could choose everybody's address | fixed | a tester |
+| [OT2](bugs/OT2-new-unit-loses-second-disk.md) | A new unit lost the right to write on a second disk | fixed | a tester |
+| [OT3](bugs/OT3-going-back-in-the-first-vote.md) | Going back during the first vote after an upgrade stopped agreement | fixed | a tester |
+| [OT4](bugs/OT4-steps-break-the-old-release.md) | After the upgrade's first steps, the old release no longer started | fixed | a tester |
+| [OT6](bugs/OT6-health-of-another-chain.md) | `health` and `status` passed another chain's server | fixed | a tester |
+| [OT7](bugs/OT7-restore-of-another-backup.md) | `keys restore` took the other chain's backup | fixed in part | a tester |
+| [OT10](bugs/OT10-setup-leaves-the-old-port.md) | On older settings, a new address left the port as it was | fixed | a tester |
+| [OT11](bugs/OT11-genesis-under-a-umask.md) | Under a strict umask, the member could not read its genesis | fixed | a tester |
+| [KB31](bugs/KB31-dropped-protocol.md) | A release that has dropped the protocol in force would start | not a bug | a review |
 | [AX4](bugs/AX4-doctor-passes-another-chain.md) | The doctor passed a data folder of another chain | fixed | a tester |
 | [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address used up nginx's ports to a mirror | fixed | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
@@ -437,6 +479,16 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Q2](bugs/Q2-committees-miss-a-slow-mirror.md) | The TypeScript client listed too few committees beside a slow honest mirror | fixed | a review |
 | [QA2](bugs/QA2-mirror-fills-a-forged-past.md) | A mirror filled its past with forged blocks, beside prompt honest upstreams | fixed | a tester |
 | [Q3](bugs/Q3-missed-lineage-in-the-background.md) | An idle TypeScript client answered before it had asked again for a lineage that it had missed | fixed | a review |
+| [DT1](bugs/DT1-stale-copy-replaces-batch.md) | Opening a backup destroyed the only whole copy of a batch | fixed | a tester |
+| [DT2](bugs/DT2-tickets-in-a-dead-batch.md) | An office sold tickets in a batch that could no longer be registered | fixed | two testers, one of whom called it RC1 |
+| [DT3](bugs/DT3-paused-node-office.md) | A paused Node office spoiled the batch that its successor had cut | fixed | two testers, one of whom called it PU1 |
+| [DT4](bugs/DT4-locks-differ.md) | Go and Node could not take over each other's folder | fixed | two testers, one of whom called it PU2 |
+| [DT5](bugs/DT5-full-disk-holds-back-tickets.md) | One failed sale held back the tickets that were saved | fixed | a tester |
+| [DT15](bugs/DT15-lock-within-the-lookahead.md) | `lock` refused rounds within the lookahead | fixed | a tester |
+| [DT16](bugs/DT16-unlock-ignores-chains.md) | `unlock --chains` always failed | fixed | a tester |
+| [DT17](bugs/DT17-batch-ignores-closing-time.md) | `ticket batch` gave a second day's draw the first day's codes | fixed | a tester |
+| [DT18](bugs/DT18-relay-changes-a-label.md) | A relay changed a label unseen | fixed | a tester |
+| [SV2](bugs/SV2-next-past-its-deadline.md) | `/next` named a round that was no longer secret | fixed | two testers, one of whom called it DT19 |
 | [QA3](bugs/QA3-backdated-stamp.md) | In TypeScript, retired keys could forge a stamp for any later draw | fixed | a tester |
 | [Q4](bugs/Q4-refused-lineage-hides-progress.md) | A refused lineage made the TypeScript client give up on an honest one | fixed | a review |
 | [QA4](bugs/QA4-callbacks-get-uncompared-answers.md) | Callbacks were handed stamps and rounds that had not been compared | fixed | a review |
@@ -510,6 +562,9 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UM2](bugs/UM2-handover-counted-against-itself.md) | A peer that had taken a handover was counted against it | fixed | a review |
 | [UP1](bugs/UP1-second-stream-late.md) | On full cores, a second stream was late | fixed | the promise check |
 | [R11](bugs/R11-restart-on-full-cores.md) | A round was late when 39 members restarted on full cores | not a bug | a tester |
+| [KB2](bugs/KB2-locks-can-be-misled.md) | A sender whose only mirror has retired keys locks its file to them | open | a review |
+| [KB3](bugs/KB3-slow-clock-and-mirrors-behind.md) | A slow clock goes unseen if every mirror is as far behind | open | a review |
+| [KB4](bugs/KB4-two-releases-two-verdicts.md) | The first release calls an undersold raffle void, and later ones draw it | open | a review |
 | [CK2](bugs/CK2-bad-mirror-keeps-its-rank.md) | A silent or dawdling mirror keeps its rank | fixed in part | a review |
 | [L19](bugs/L19-copy-of-a-test-disk-hangs.md) | A test of the Pebble experiment hung by chance | fixed | CI |
 | [L20](bugs/L20-liar-never-asked.md) | A test failed when its liar was never asked | fixed | CI |
@@ -547,6 +602,10 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB24](bugs/KB24-stranger-spends-the-rate.md) | Strangers can spend a server's rate and places | open | a review |
 | [KB14](bugs/KB14-two-tips-after-a-resume.md) | After a resume, colluders can split the members between two tips | open | a review |
 | [KB28](bugs/KB28-resume-undoes-an-old-handover.md) | A resume can undo a handover during the upgrade from a16f3d4 | open | a review |
+| [NR1](bugs/NR1-long-period-restart.md) | With a long period, a restarted member gave 503 until the next round | fixed | a tester |
+| [NR2](bugs/NR2-hung-record-is-ok.md) | A member whose disk hangs during a vote is still called ok | open | a tester |
+| [NR3](bugs/NR3-late-firewall.md) | An address that answered 15 s late was not learned for five minutes | fixed | a tester |
+| [NR6](bugs/NR6-deleted-line.md) | A learned address was lost for good when its line left the list | fixed | a tester |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.
