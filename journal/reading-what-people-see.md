@@ -28,7 +28,7 @@ A file that matches nothing now takes twice as long to refuse.
 | Always the first and the last | Every script would stop. Only people are asked so, when they register. |
 | Each row that a dropped title uncovers | `--doubtful-rows drop` would then remove a real entrant from every list with a title. |
 | Every odd shape under a header too | It doubts a first team such as "Schalke 04". |
-| **An end that differs from its own columns,** or alone has a known word | Chosen. |
+| **An end that differs from its own columns,** or alone has a known word | Chosen. At first `--doubtful-rows drop` answered it, which removed a first entrant whose address was "none". Now it does not. |
 | **The last row of a list with a title above its header,** if it has only a name | Chosen. It is mostly an entrant, so no answer for all rows drops it. |
 
 Measured by `go test -v ./draw/importer -run Generated`, on 300 lists for each cell. The reports have titles and footers in unknown words. With true answers, all 2,400 gave their true entrants.

@@ -110,15 +110,16 @@ func (r *reading) candidatesIn(c *columns) []candidate {
 	for _, w := range r.looks.setOff(below, slices.Concat(c.names, c.amounts)) {
 		odd[w.number] = true
 	}
+	labels := map[int]bool{}
 	if !r.former {
 		hasGone := func(w row) bool { return odd[w.number] || sums[w.number] || r.drop[w.number] || saysTotal(c.nameOf(w)) }
 		for _, w := range c.labels(below, hasGone) {
-			odd[w.number] = true
+			labels[w.number] = true
 		}
 	}
 	candidates, used := make([]candidate, 0, len(c.body)), append([]int{c.tickets, c.seed}, c.names...)
 	for _, w := range c.body {
-		e, is := candidate{w, c.nameOf(w), 1}, signs{sum: sums[w.number], odd: odd[w.number]}
+		e, is := candidate{w, c.nameOf(w), 1}, signs{sum: sums[w.number], odd: odd[w.number], label: labels[w.number]}
 		if c.tickets >= 0 {
 			e.weight, is.ofOtherUnit = r.ticketsIn(c, w)
 		}
@@ -134,7 +135,7 @@ func (r *reading) candidatesIn(c *columns) []candidate {
 }
 
 // signs are what the other rows say of one.
-type signs struct{ sum, odd, ofOtherUnit bool }
+type signs struct{ sum, odd, label, ofOtherUnit bool }
 
 func nameFault(name string) error {
 	if name == "" {
@@ -185,6 +186,8 @@ func (r *reading) counts(c *columns, e candidate, is signs) bool {
 		return r.admits(w, "cells", "it has more cells than the header, as if a name were cut in two", anEntrant)
 	case isBye(e.name) || strings.TrimLeft(e.name, "-=_*.–—`") == "":
 		return r.admits(w, "odd", "it may only fill a place", anEntrant)
+	case is.label:
+		return r.admits(w, "end", "it is unlike the other rows, and may be a header or a footer", anEntrant)
 	}
 	return !is.odd || r.admits(w, "odd", "it is unlike the other rows, and may be a title or a footer", anEntrant)
 }

@@ -147,7 +147,7 @@ func (r *reading) admits(w row, kind, why, keeping string) bool {
 	if keeping != "" && (r.keep[w.number] || r.Rest == "keep") {
 		r.Kept = append(r.Kept, LeftOut{w.number, w.text(), kind, why})
 		return true
-	} else if r.Rest == "drop" {
+	} else if r.Rest == "drop" && kind != "end" { // such a row is too often an entrant
 		return r.leave(w, kind, why)
 	}
 	rows := []int{w.number}

@@ -18,19 +18,20 @@ func many(n int, line string) (text string) {
 
 func addEnds(add adder) {
 	report := "Spring Raffle 2027\nMember Name\n" + seven + "Total: 7\n"
-	add("a header under a title that was taken for it.csv", report, "? odd 2, sum 10", Answers{Header: new(1)})
-	add("a header under a title.txt", report, "? odd 1, odd 2, sum 10")
+	add("a header under a title that was taken for it.csv", report, "? end 2, sum 10", Answers{Header: new(1)})
+	add("a header under a title.txt", report, "? odd 1, end 2, sum 10")
 	add("a header under a title, as said.csv", report, allSeven+" | title 1, header 2, sum 10", Answers{Header: new(2), Rest: "drop"})
-	add("a pasted header", "Guest Name\n"+seven, "? odd 1")
+	add("a pasted header", "Guest Name\n"+seven, "? end 1")
 	add("teams that are all called so.txt", "Team Red\nTeam Blue\nTeam Gold\n", "Team Red 1, Team Blue 1, Team Gold 1")
-	add("a footer that begins as a total.txt", seven+"Totale Partecipanti\n", "? odd 8")
+	add("a footer that begins as a total.txt", seven+"Hugo Smith-Jones\nTotale Partecipanti\n", "? end 9")
 	italian := "Lotteria 2027\nNome\n" + seven
 	add("a report's last row.csv", italian+"Fine Elenco\n", "? title 1, end 10")
 	add("a report's last row is not dropped with the rest.csv", italian, "? end 9", Answers{Rest: "drop"})
 	add("a report's last row, kept.csv", italian, allSeven+" | title 1, header 2", Answers{Rest: "drop", Keep: []int{9}})
 	towns := "Participants;Spring Raffle\nKerhon Jäsen;Kaupunki\n" + many(12, "%s;Köln")
-	add("a title of two cells.csv", towns, "? header 1, odd 2")
-	add("words above figures.csv", "Entrants;Spring\nKerhon Jäsen;Posti\n"+many(4, "%s;a@b.org"), "? odd 2")
+	add("a title of two cells.csv", towns, "? header 1, end 2")
+	add("words above figures.csv", "Entrants;Spring\nKerhon Jäsen;Posti\n"+many(4, "%s;a@b.org"), "? end 2")
+	add("a first entrant is not dropped with the rest.csv", "Name,Email\nZoe Kim,none\n"+many(4, "%s,a@b.org"), "? end 2", Answers{Rest: "drop"})
 	add("both ends left out.txt", "Kerhon Jäsen\n"+seven+"Fine Elenco\n", allSeven+" | dropped 1, dropped 9", Answers{Drop: []int{1, 9}})
 	add("eight plain entrants.csv", weights(2, 1, 5, 1, 1, 3, 1, 1), "A 2, B 1, C 5, D 1, E 1, F 3, G 1, H 1 | header 1")
 }

@@ -13,4 +13,4 @@ We first meant to look for `SUM` over the cell's own column. That misses `=B3+B5
 **What no design can fix.** A text file with "Morning Shift" above seven names is byte for byte a list of eight entrants, one of them a team. With tickets of 1 and 2, every number up to the total is a sum of some rows.
 An importer could only ask about every row of every list. So the row stands in the plain list, which the organiser gets, and [the manual](../../docs/LISTS.md) says to read that.
 
-Since [PG1](PG1-header-drawn.md), whoever registers a draw also confirms its count and its first and last rows.
+Since [PG1](PG1-header-drawn.md), whoever registers a draw also confirms its count and its first and last rows. A heading in the middle is still drawn, as `TestAHeadingAmongTheNamesIsNotDrawnUnasked` shows, which is expected to fail.

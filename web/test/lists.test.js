@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { inflateSync } from "node:zlib";
 import { strToU8, zipSync } from "../../js/node_modules/fflate/esm/index.mjs";
+import { knownBug } from "../../js/test/known.js";
 import { startDevnet } from "../../js/test/live/devnet.js";
 import { answer, catchDownloads, inspect, launch, launchFirefox, open, sees, startLiar } from "./browser.js";
 
@@ -155,7 +156,8 @@ function testsIn(brand, start) {
       const page = await visit(t);
       await load(page, "a.csv", "Spring Raffle 2027\nMember Name\nAda Lee\nBen Wu\nCy Rao\nTotal: 3\n");
       await answer(page, /It holds titles/);
-      await answer(page, /Leave out all 2/);
+      await page.locator(".questions li", { hasText: "Member Name" }).getByText("Leave it out").click();
+      await answer(page, /Leave it out/);
       await sees(page, "#reading", /^3 entrants/);
       await load(page, "b.csv", "Nome;Cognome;Weight;Biglietti\nAda;Lee;61;1 biglietto\nAda;Wu;74;3 biglietti\n");
       await answer(page, /"Nome".*with "Cognome"/);
@@ -171,6 +173,20 @@ function testsIn(brand, start) {
       );
       await sees(page, "#first-rows", "Zoë3");
     });
+
+    if (brand === "chromium")
+      test(
+        "lets a draw close in the hour that comes twice in autumn",
+        knownBug("PG13", /cannot be made/, async (t) => {
+          const page = await visit(t, { timezoneId: "Europe/London" });
+          await load(page, "names.txt", "Ada\nBen\nCy\n");
+          await page.fill("#title", "Autumn");
+          await page.selectOption("#closes", "");
+          await page.fill("#closes-at", "2099-10-25T01:30");
+          await page.click("#register");
+          assert.doesNotMatch(await page.locator("#planning .bad, .mine").first().innerText(), /cannot be made/);
+        }),
+      );
 
     test("lets a column of weights be switched off", async (t) => {
       const page = await visit(t);

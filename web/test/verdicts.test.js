@@ -201,6 +201,43 @@ describe("a verdict", { timeout: 300_000, concurrency: 4 }, () => {
     await sees(page, ".hits", "was not drawn");
   });
 
+  test("is never red for true files or green with a false one, in seeded orders", async (t) => {
+    const list = NAMES.join("\n");
+    const { plan, receipt, address } = await hold(list);
+    const proof = draw.proveEntry(plan, list, "Chen");
+    const proofs = [undefined, receipt.result].map((onlyDrawn) => draw.hideList(plan, list, { onlyDrawn }));
+    const honest = [list, plan, receipt, proof, ...proofs, receipt.round];
+    const forged = [
+      `${list}\nMallory`,
+      { ...plan, title: "Another" },
+      { ...receipt, result: { winners: ["Mallory"] } },
+      { ...proof, name: "Mallory" },
+    ];
+    let seed = 7;
+    const below = (n) => (seed = (seed * 48271) % 2147483647) % n;
+    for (const at of [address, url]) {
+      const page = await open(t, browser, at);
+      if (at === url) await page.fill("#published", draw.drawId(plan));
+      for (const lie of forged) {
+        const left = [...honest];
+        const order = [0, 1, 2].map(() => left.splice(below(left.length), 1)[0]).toSpliced(1 + below(3), 0, lie);
+        await removeFiles(page);
+        for (const [i, it] of order.entries()) {
+          await drop(page, { [`file-${i}`]: typeof it === "string" ? it : JSON.stringify(it) });
+          const tone = await page.locator("#verdict .notice:not(.busy)").getAttribute("class");
+          assert.doesNotMatch(tone, i < order.indexOf(lie) ? /bad/ : /good/, await page.innerText("#verdict"));
+        }
+      }
+    }
+  });
+
+  test("is not red for a saved round, which it cannot check", async (t) => {
+    const { receipt, address } = await hold(NAMES.join("\n"));
+    const page = await open(t, browser, address);
+    await drop(page, json({ "round.json": receipt.round }));
+    await sees(page, "#verdict .warn", "cannot check a match or a saved round");
+  });
+
   test("prints no row of a reader's file, and saves it under no public name", async (t) => {
     const sheet = `Name,Phone\n${[...NAMES, ...NAMES].map((name) => `${name},07700 900${name.length}\n`).join("")}`;
     const imported = await importList(sheet, { repeats: "add", tickets: "none" });

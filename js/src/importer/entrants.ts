@@ -61,7 +61,7 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
   const odd = oddRows(real, nameOf, !!header);
   for (const row of r.looks.setOff(real, [...names, ...columns.amounts])) odd.add(row);
   const hasGone = (row: Row) => odd.has(row) || sums.has(row) || r.isDropped(row) || TOTAL.test(nameOf(row));
-  for (const row of r.former ? [] : labels(columns, real, hasGone)) odd.add(row);
+  const ends = r.former ? [] : labels(columns, real, hasGone);
   const used = [tickets, columns.seed, ...names];
   const headerText = header && titleOf(header.cells.join("\n"));
 
@@ -94,6 +94,8 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
     if (header && row.cells.length > header.cells.length && r.settled.sheet === undefined)
       return r.admits(row, "cells", "it has more cells than the header, as if a name were cut in two", KEEP);
     if (BYE.test(name) || /^[-=_*.–—`]+$/.test(name)) return r.admits(row, "odd", "it may only fill a place", KEEP);
+    if (ends.includes(row))
+      return r.admits(row, "end", "it is unlike the other rows, and may be a header or a footer", KEEP);
     return !odd.has(row) || r.admits(row, "odd", "it is unlike the other rows, and may be a title or a footer", KEEP);
   };
   const candidates: Candidate[] = [];

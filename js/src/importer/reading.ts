@@ -144,7 +144,8 @@ export class Reading {
       this.kept.push({ row: row.number, text: textOf(row), kind, why });
       return true;
     }
-    if (this.answers.rest === "drop") return this.leave(row, kind, why);
+    // A row that is in doubt only as an end is too often an entrant.
+    if (this.answers.rest === "drop" && kind !== "end") return this.leave(row, kind, why);
     const options: Option[] = [{ label: "leave it out", answer: { drop: [row.number] } }];
     if (keeping) options.push({ label: keeping, answer: { keep: [row.number] } });
     this.ask(kind, `row ${row.number}, ${quote(textOf(row))}: ${why}`, [row.number], options);

@@ -327,7 +327,8 @@ function restoreAddress(): void {
 }
 
 export function startCheck(): void {
-  startTray(examine);
+  // On a phone, the verdict may be far from the box that a file was put into.
+  startTray(() => examine().then(() => files.length > 0 && byId("verdict").scrollIntoView({ block: "nearest" })));
   for (const box of BOXES.map((id) => byId<HTMLTextAreaElement>(id))) {
     box.oninput = () => {
       fill(byId(`${box.id}-trouble`));

@@ -155,6 +155,15 @@ function readList({ plan, answer, rules }: Report, bytes: Uint8Array): draw.List
   return plan ? draw.checkList(plan, bytes) : draw.findList(answer!.stamp.claim!, bytes);
 }
 
+function isOfBeacon(file: Uint8Array): boolean {
+  try {
+    const fields = JSON.parse(new TextDecoder().decode(file));
+    return ["chain", "round", "commitment"].some((key) => key in fields);
+  } catch {
+    return false;
+  }
+}
+
 /** Takes a list, or else the organiser's own file, whose piece from then on is the plain list that it gives. */
 async function takeList(report: Report, piece: Piece): Promise<void> {
   const { name, bytes, standing } = piece;
@@ -164,6 +173,10 @@ async function takeList(report: Report, piece: Piece): Promise<void> {
     standing.state = "failed";
     const binder = report.plan ?? report.answer!.stamp.claim!;
     const found = name !== undefined && (await matchImport({ name, bytes }, report.rules!, binder));
+    if (!found && isOfBeacon(bytes)) {
+      standing.kind = undefined;
+      throw unknown("it is no file of a draw, and this page cannot check a match or a saved round; the command can");
+    }
     if (!found) throw refusal;
     verified.list = readList(report, (piece.bytes = found.file!));
     // A claim does not say whether its list was imported, until the list has shown its layout.

@@ -1,0 +1,29 @@
+package importer
+
+import (
+	"testing"
+
+	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/testkit/known"
+)
+
+func TestAHeadingAmongTheNamesIsNotDrawnUnasked(t *testing.T) {
+	if known.Bug(t, "LM1", "drawn unasked") {
+		return
+	}
+	if r := must(Import(Source{"a.txt", []byte(seven + "Evening Shift\nHal Orr\nIda Ng\n")}, Answers{}, draw.Rules{})); r.File() != nil && len(r.Entrants) == 10 {
+		t.Error("a heading is drawn unasked")
+	}
+}
+
+func TestAPlanDoesNotConfirmAGuessAtAPrivateColumn(t *testing.T) {
+	if known.Bug(t, "KB6", "confirms the guess") {
+		return
+	}
+	hashOf := func() any {
+		return must(Import(Source{"a.csv", []byte("Name,Member\nAnn Lee,yes\nBo Wu,no\n")}, Answers{}, draw.Rules{})).Layout.Source
+	}
+	if published, guessed := hashOf(), hashOf(); published == guessed {
+		t.Error("the plan's source confirms the guess")
+	}
+}
