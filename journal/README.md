@@ -79,6 +79,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Datagram leases at a mirror](leases.md)
 - [A million clients on one machine](a-million-clients.md)
 - [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)
+- [Nobody is trusted for a place in a list](pins-and-lists.md)
 - [One fetcher, which measures its link](one-fetcher.md) (version 3)
 - [Refilling mirrors and members from servers that are not trusted](refilling-from-mirrors.md) (version 2)
 - [Shielding members from readers](shielding-members.md)
@@ -91,6 +92,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
 - [A chain for draws](chain-for-draws.md)
+- [Keeping every ticket](keeping-every-ticket.md)
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)
 - [Claims with parts: series, batches and tickets](claims-with-parts.md)
 - [Attacking tickets, leases and tiles](attacking-tickets-and-leases.md)
@@ -232,7 +234,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UF4](bugs/UF4-audit-passes-a-marked-folder.md) | An audit called a folder valid that its member had marked as forged | fixed | a review |
 | [S1](bugs/S1-one-word.md) | A mirror on an old folder believed its upstreams, and took rounds back | fixed | a tester |
 | [S2](bugs/S2-echo.md) | Two mirrors that followed each other kept a false halt alive | fixed | a tester |
-| [S3](bugs/S3-wrong-clock-at-start.md) | A wrong clock at a mirror's start took rounds back, or left it at 503 | fixed in part | a tester |
+| [S3](bugs/S3-wrong-clock-at-start.md) | A wrong clock at a mirror's start took rounds back, or left it at 503 | fixed | a tester |
 | [S4](bugs/S4-stream-skips.md) | A paused reader's stream skipped a round | fixed | a tester |
 | [S5](bugs/S5-switching-protocols.md) | A server that answered 101 hung whoever had asked it | fixed | a tester |
 | [S6](bugs/S6-full-port.md) | Idle strangers kept mirrors out of a member's public port | fixed | a tester |
@@ -403,6 +405,21 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AQ4](bugs/AQ4-short-list-lowers-f.md) | A short list of peers lets fewer thieves end a member | fixed | a review |
 | [AS4](bugs/AS4-longer-lookahead.md) | An old folder took a seal back after a motion had lengthened the lookahead | fixed | a tester |
 | [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed | a tester |
+| [OT5](bugs/OT5-destroy-takes-waiting-keys.md) | `keys destroy` shredded the last copy of a waiting renewal's keys | fixed | a tester |
+| [OT13](bugs/OT13-hidden-copy-of-keys.md) | A killed backup left a hidden copy of the keys | fixed | a tester |
+| [OT12](bugs/OT12-setup-cannot-be-repeated.md) | A setup that failed while it made the keys could not be run again | fixed | a tester |
+| [KB8](bugs/KB8-export-over-a-damaged-tile.md) | A repeated export succeeded over a damaged tile | fixed | a review |
+| [DR7](bugs/DR7-unsafe-resume.md) | A resume that was enough for a fork was only warned of, and in a split not even that | fixed | a review |
+| [DR5](bugs/DR5-growth.md) | Growth handed an old quorum to those that may collude | fixed | a review |
+| [OT1](bugs/OT1-collector-chooses-addresses.md) | The collector could choose everybody's address | fixed | a tester |
+| [OT2](bugs/OT2-new-unit-loses-second-disk.md) | A new unit lost the right to write on a second disk | fixed | a tester |
+| [OT3](bugs/OT3-going-back-in-the-first-vote.md) | Going back during the first vote after an upgrade stopped agreement | fixed | a tester |
+| [OT4](bugs/OT4-steps-break-the-old-release.md) | After the upgrade's first steps, the old release no longer started | fixed | a tester |
+| [OT6](bugs/OT6-health-of-another-chain.md) | `health` and `status` passed another chain's server | fixed | a tester |
+| [OT7](bugs/OT7-restore-of-another-backup.md) | `keys restore` took the other chain's backup | fixed in part | a tester |
+| [OT10](bugs/OT10-setup-leaves-the-old-port.md) | On older settings, a new address left the port as it was | fixed | a tester |
+| [OT11](bugs/OT11-genesis-under-a-umask.md) | Under a strict umask, the member could not read its genesis | fixed | a tester |
+| [KB31](bugs/KB31-dropped-protocol.md) | A release that has dropped the protocol in force would start | not a bug | a review |
 | [AX4](bugs/AX4-doctor-passes-another-chain.md) | The doctor passed a data folder of another chain | fixed | a tester |
 | [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address used up nginx's ports to a mirror | fixed | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
@@ -462,6 +479,16 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Q2](bugs/Q2-committees-miss-a-slow-mirror.md) | The TypeScript client listed too few committees beside a slow honest mirror | fixed | a review |
 | [QA2](bugs/QA2-mirror-fills-a-forged-past.md) | A mirror filled its past with forged blocks, beside prompt honest upstreams | fixed | a tester |
 | [Q3](bugs/Q3-missed-lineage-in-the-background.md) | An idle TypeScript client answered before it had asked again for a lineage that it had missed | fixed | a review |
+| [DT1](bugs/DT1-stale-copy-replaces-batch.md) | Opening a backup destroyed the only whole copy of a batch | fixed | a tester |
+| [DT2](bugs/DT2-tickets-in-a-dead-batch.md) | An office sold tickets in a batch that could no longer be registered | fixed | two testers, one of whom called it RC1 |
+| [DT3](bugs/DT3-paused-node-office.md) | A paused Node office spoiled the batch that its successor had cut | fixed | two testers, one of whom called it PU1 |
+| [DT4](bugs/DT4-locks-differ.md) | Go and Node could not take over each other's folder | fixed | two testers, one of whom called it PU2 |
+| [DT5](bugs/DT5-full-disk-holds-back-tickets.md) | One failed sale held back the tickets that were saved | fixed | a tester |
+| [DT15](bugs/DT15-lock-within-the-lookahead.md) | `lock` refused rounds within the lookahead | fixed | a tester |
+| [DT16](bugs/DT16-unlock-ignores-chains.md) | `unlock --chains` always failed | fixed | a tester |
+| [DT17](bugs/DT17-batch-ignores-closing-time.md) | `ticket batch` gave a second day's draw the first day's codes | fixed | a tester |
+| [DT18](bugs/DT18-relay-changes-a-label.md) | A relay changed a label unseen | fixed | a tester |
+| [SV2](bugs/SV2-next-past-its-deadline.md) | `/next` named a round that was no longer secret | fixed | two testers, one of whom called it DT19 |
 | [QA3](bugs/QA3-backdated-stamp.md) | In TypeScript, retired keys could forge a stamp for any later draw | fixed | a tester |
 | [Q4](bugs/Q4-refused-lineage-hides-progress.md) | A refused lineage made the TypeScript client give up on an honest one | fixed | a review |
 | [QA4](bugs/QA4-callbacks-get-uncompared-answers.md) | Callbacks were handed stamps and rounds that had not been compared | fixed | a review |
@@ -535,17 +562,56 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UM2](bugs/UM2-handover-counted-against-itself.md) | A peer that had taken a handover was counted against it | fixed | a review |
 | [UP1](bugs/UP1-second-stream-late.md) | On full cores, a second stream was late | fixed | the promise check |
 | [R11](bugs/R11-restart-on-full-cores.md) | A round was late when 39 members restarted on full cores | not a bug | a tester |
+| [KB2](bugs/KB2-locks-can-be-misled.md) | A sender whose only mirror has retired keys locks its file to them | open | a review |
+| [KB3](bugs/KB3-slow-clock-and-mirrors-behind.md) | A slow clock goes unseen if every mirror is as far behind | open | a review |
+| [KB4](bugs/KB4-two-releases-two-verdicts.md) | The first release calls an undersold raffle void, and later ones draw it | open | a review |
 | [CK2](bugs/CK2-bad-mirror-keeps-its-rank.md) | A silent or dawdling mirror keeps its rank | fixed in part | a review |
 | [L19](bugs/L19-copy-of-a-test-disk-hangs.md) | A test of the Pebble experiment hung by chance | fixed | CI |
 | [L20](bugs/L20-liar-never-asked.md) | A test failed when its liar was never asked | fixed | CI |
 | [LB1](bugs/LB1-large-block-never-arrives.md) | A member asks for a large block so often that no copy arrives | fixed above 120 members | a run of 1,000 members |
 | [LB2](bugs/LB2-flood-holds-up-a-large-block.md) | A flood holds up the fetch of a large block | open | a review |
 | [LB3](bugs/LB3-memory-among-300.md) | Among 300 members, the worst case is 3 GiB | open | a calculation |
+| [b1](bugs/b1-first-upstream-trusted.md) | A mirror believed whoever was first in its list | fixed | a review |
+| [KB12](bugs/KB12-one-dead-member-stalls-a-mirror.md) | With one member of four down, a restarted mirror gave no round | fixed | a tester |
+| [KB5](bugs/KB5-slow-clock-denies-rounds.md) | A server with a slow clock denied published rounds | fixed | a review |
+| [FO3](bugs/FO3-frozen-mirror-hears-only-thieves.md) | A mirror whose clock froze is fooled if only thieves answer | open | a review |
+| [SV1](bugs/SV1-replaced-seal-is-immutable.md) | After a resume, a server gave the replaced seal as immutable | fixed | a tester |
+| [RC2](bugs/RC2-relay-has-no-past.md) | With half of its list down, a relay had no past | fixed | two testers |
+| [KB30](bugs/KB30-relays-wait-for-each-other.md) | Two relays that listed each other waited for each other's past | fixed | a review |
+| [SV3](bugs/SV3-one-reader-blocks-the-past.md) | One reader shut everybody out of a relay's past | fixed | a tester |
+| [SV4](bugs/SV4-dripping-mirror.md) | One mirror kept a relay from old rounds | fixed | a tester |
+| [SV5](bugs/SV5-range-cut-short.md) | A relay forgot rounds while it sent them | fixed | a tester |
+| [SV6](bugs/SV6-relay-forgets-the-present.md) | After the lookahead shrank, a relay forgot the present | fixed | a tester |
+| [NO1](bugs/NO1-setup-empties-piped-files.md) | `setup` installed an empty file in place of one that came by a pipe | fixed | a tester |
+| [NO4](bugs/NO4-failed-renewal-breaks-the-pair.md) | A failed TLS renewal left a certificate without its key | fixed | a tester |
+| [NO3](bugs/NO3-audit-waits-for-a-paused-mirror.md) | An audit waited for a paused first mirror at every request | fixed | a tester |
+| [NR4](bugs/NR4-hung-mirror-keeps-streams.md) | A mirror with a hung disk kept compact streams alive, and blamed the beacon | fixed | a tester |
+| [DR1](bugs/DR1-unsigned-handover-erases-keys.md) | A member erased its keys for a handover that no operator had signed | fixed | a review |
+| [KB33](bugs/KB33-second-call-confirms.md) | A peer was counted for a handover that somebody else had shown | fixed | an audit of the tests |
+| [DR2](bugs/DR2-padded-lineages.md) | Colluders made one hearing fetch 2.4 GB | fixed | a review |
+| [DR3](bugs/DR3-hearings-at-will.md) | One unlisted colluder ordered hearings at will | fixed | a review |
+| [KB26](bugs/KB26-liar-test-reads-twice.md) | A test of a lying server had a race of its own | fixed | CI |
+| [KB22](bugs/KB22-shed-handshake-fails-a-read.md) | A read failed when busy mirrors dropped its handshakes | fixed | the promise check |
+| [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) | A beacon that had shrunk learned no address, and erased no key | fixed | two testers |
+| [CO2](bugs/CO2-bad-bit-in-the-address-book.md) | One bad bit in the book of addresses took a member out | fixed | a tester |
+| [CO3](bugs/CO3-moved-and-dead-halt.md) | With f members moved, f dead ones halt a committee of 3f + 1 | open | a tester |
+| [OT9](bugs/OT9-old-peers-file-overrules.md) | An old list of peers overrules a learned address for ever | open | a tester |
+| [NO2](bugs/NO2-documented-command-deleted.md) | A command that the released manual names was deleted | fixed | a tester |
+| [KB21](bugs/KB21-briefs-load-loses-reads.md) | The brief's own load loses reads and deliveries | open | a tester |
+| [KB23](bugs/KB23-flood-fills-every-block.md) | A stranger can fill every block | open | a review |
+| [KB24](bugs/KB24-stranger-spends-the-rate.md) | Strangers can spend a server's rate and places | open | a review |
+| [KB14](bugs/KB14-two-tips-after-a-resume.md) | After a resume, colluders can split the members between two tips | open | a review |
+| [KB28](bugs/KB28-resume-undoes-an-old-handover.md) | A resume can undo a handover during the upgrade from a16f3d4 | open | a review |
+| [NR1](bugs/NR1-long-period-restart.md) | With a long period, a restarted member gave 503 until the next round | fixed | a tester |
+| [NR2](bugs/NR2-hung-record-is-ok.md) | A member whose disk hangs during a vote is still called ok | open | a tester |
+| [NR3](bugs/NR3-late-firewall.md) | An address that answered 15 s late was not learned for five minutes | fixed | a tester |
+| [NR6](bugs/NR6-deleted-line.md) | A learned address was lost for good when its line left the list | fixed | a tester |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.
 
 - [The summary, with every target and miss](results/earlier.md), and [what the folder holds](results/README.md)
+- [Open bugs that no test shows yet](open-without-a-test.md)
 - [What the fixes of the bugs cost](what-the-fixes-cost.md)
 - [100,000 rounds against colluders](results/bias.md), and [the plan for 39 of 120](bias-side-by-side.md)
 - [What the promise check and the outside checker found](results/promises.md)

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/setup"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
 func setupCommand() *cobra.Command {
@@ -101,6 +103,13 @@ func (f *setupFlags) given() map[string]any {
 
 // tryOut shows check the settings that a site would have, so that a mistake leaves the machine as it was.
 func tryOut(site *setup.Site, given map[string]any, server *cobra.Command, check func() error) error {
+	for setting := range copiedAs {
+		source, _ := given[setting].(string)
+		if info, err := os.Stat(source); err == nil && !info.Mode().IsRegular() {
+			return fmt.Errorf("--%s must name a plain file, since setup checks it and then copies it; "+
+				"save a command's output to a file first", setting)
+		}
+	}
 	text, err := site.Settings(given)
 	if err != nil {
 		return err
@@ -115,26 +124,26 @@ func tryOut(site *setup.Site, given map[string]any, server *cobra.Command, check
 }
 
 // install prepares a site, and writes its files.
-func install(site *setup.Site, given map[string]any) error {
+func install(site *setup.Site, given map[string]any, folders map[string]string) error {
 	if err := site.Prepare(); err != nil {
 		return err
 	}
-	for _, setting := range []string{"keys", "dir"} {
-		if dir, isGiven := given[setting].(string); isGiven {
-			if err := site.Grant(setting, dir); err != nil {
-				return err
-			}
-		}
+	if err := grantFolders(site, folders); err != nil {
+		return err
 	}
-	for setting, name := range copiedAs {
+	if err := keepBothKeys(site, given); err != nil {
+		return err
+	}
+	for _, setting := range slices.Sorted(maps.Keys(copiedAs)) { // so the certificate comes before its key
 		source, isGiven := given[setting].(string)
 		if !isGiven {
 			continue
 		}
+		name := copiedAs[setting]
 		if setting == "genesis" && site.Role == "mirror" { // the other is a member's, and shows that there is one
 			name = "mirror-" + name
 		}
-		write := setup.Publish
+		write := durable.Publish
 		if strings.HasPrefix(setting, "tls-") && setting != "tls-ca" { // the certificate's file may hold the key too
 			write = site.Entrust
 		}
@@ -151,7 +160,25 @@ func install(site *setup.Site, given map[string]any) error {
 	if err != nil {
 		return err
 	}
-	return setup.Publish(site.SettingsPath(), text)
+	return durable.Publish(site.SettingsPath(), text)
+}
+
+// keepBothKeys adds a new TLS key to the installed one, so that the mirror can start wherever a renewal stops.
+func keepBothKeys(site *setup.Site, given map[string]any) error {
+	source, isGiven := given["tls-key"].(string)
+	if !isGiven {
+		return nil
+	}
+	path := site.Etc(copiedAs["tls-key"])
+	old, err := durable.Read(path)
+	if old == nil {
+		return err
+	}
+	key, err := keyfolder.ReadPublicFile(source)
+	if err != nil {
+		return err
+	}
+	return site.Entrust(path, slices.Concat(old, []byte("\n"), key))
 }
 
 type setupResult struct {
@@ -188,12 +215,14 @@ func (r setupResult) print(cmd *cobra.Command, site *setup.Site) error {
 func setupMirrorCommand() *cobra.Command {
 	var f setupFlags
 	cmd := &cobra.Command{
-		Use:   "mirror --chain HASH --upstream URL",
+		Use:   "mirror --chain HASH --pin URL --upstream URL",
 		Short: "Prepare this machine for a mirror, or change its settings",
 		Long: fmt.Sprintf(setupHelp, "mirror") + `
 
+Give your own member's reserved port as --pin, and other operators' mirrors as --upstream.
+
 A running mirror takes up a renewed certificate by itself. Restart it after any other change.`,
-		Example: `  tallyglass setup mirror --chain "$CHAIN" --upstream "$UPSTREAMS" --http :443 \
+		Example: `  tallyglass setup mirror --chain "$CHAIN" --pin "$MEMBER" --upstream "$UPSTREAMS" --http :443 \
       --tls-cert cert.pem --tls-key key.pem`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -208,8 +237,12 @@ A running mirror takes up a renewed certificate by itself. Restart it after any 
 			if err := tryOut(sites[0], given, server, func() error { _, err := mirror.config(); return err }); err != nil {
 				return err
 			}
-			if err := install(sites[0], given); err != nil {
+			if err := install(sites[0], given, map[string]string{"dir": mirror.dir}); err != nil {
 				return err
+			}
+			if mirror.pinned == "" && len(mirror.upstreams) > 1 {
+				fmt.Fprintln(cmd.ErrOrStderr(), "warning: nobody is pinned, so this mirror starts only while over half of its "+
+					"upstreams serve; if you run a member, run this again with --pin and that member's URL")
 			}
 			return setupResult{}.print(cmd, sites[0])
 		},

@@ -42,8 +42,8 @@ func (m *mirror) keepsUp() bool {
 }
 
 // level reports whether the mirror has, at some time since it started, held all that its upstreams had told of.
-// Its own clock is not enough, since an old folder is on time by a slow one. Nor is the first upstream
-// to answer, which may lie.
+// Its own clock is not enough, since an old folder is on time by a slow one. Nor is the word of a few upstreams,
+// which may all lie: it must have heard over half of them, or the pinned one.
 func (m *mirror) level() bool {
 	// untried and heard are read before newest, which those upstreams have raised by then.
 	if !m.wasLevel.Load() && m.untried.Load() == 0 && m.heard.Load() && !m.fetcher.Hearings.Behind() &&
@@ -61,24 +61,35 @@ func (m *mirror) newsAge() time.Duration {
 	return confirmFor
 }
 
-// probe asks an upstream for its newest round at a start, and whenever ours is nearly late. If
-// the polls are far behind, or stuck at a hole in the upstream, it skips to that.
+// probe asks an upstream for its newest round at a start, and whenever ours is nearly late.
+// It stores no round, so a disk that hangs cannot keep the mirror from knowing that it is behind.
 func (m *mirror) probe(ctx context.Context, u *source) (err error) {
-	head, now := m.store.Head().Round, m.Now()
-	late := !api.OnTime(m.Chain, head, now.Add(probeAhead))
-	stuck := u.probedAt == head+1
-	u.probedAt = head + 1
-	if late || !m.level() {
+	if m.nearlyLate() || !m.level() {
 		err = m.compare(ctx, u)
 		u.tried()
-	}
-	if late && (stuck || m.Chain.RoundAt(now) > head+openingsPerPoll) {
-		err = errors.Join(err, m.fetcher.CopyNewest(ctx, u.Server))
 	}
 	if err == nil {
 		delay.Sleep(ctx, probeEvery)
 	}
 	return err
+}
+
+func (m *mirror) nearlyLate() bool {
+	return !api.OnTime(m.Chain, m.store.Head().Round, m.Now().Add(probeAhead))
+}
+
+// skipAhead copies an upstream's newest rounds, if the polls are far behind, or stuck at a hole in the upstream.
+func (m *mirror) skipAhead(ctx context.Context, u *source) error {
+	head := m.store.Head().Round
+	stuck := u.stoodAt == head+1
+	u.stoodAt = head + 1
+	if m.nearlyLate() && (stuck || m.Chain.RoundAt(m.Now()) > head+openingsPerPoll) {
+		if err := m.fetcher.CopyNewest(ctx, u.Server); err != nil {
+			return err
+		}
+	}
+	delay.Sleep(ctx, probeEvery)
+	return nil
 }
 
 // compare notes whether an upstream can prove a newer round than ours, or agrees with us.
@@ -91,7 +102,7 @@ func (m *mirror) compare(ctx context.Context, u *source) error {
 		return latest, err
 	})
 	if refusal, ok := errors.AsType[*upstream.Refusal](err); ok && refusal.NotYet {
-		m.heard.Store(true) // the chain has no round yet
+		m.noteTold(u) // the chain has no round yet
 	}
 	if err != nil {
 		return err
@@ -99,7 +110,7 @@ func (m *mirror) compare(ctx context.Context, u *source) error {
 	if err := m.newest.raise(latest); err != nil {
 		return err
 	}
-	m.heard.Store(true)
+	m.noteTold(u)
 	// One that is far behind us knows nothing of a halt.
 	if head := m.store.Head().Round; latest.Number+maxRoundsInFlight >= head && head+maxRoundsInFlight >= latest.Number {
 		for old := m.confirmed.Load(); (old == nil || old.Before(toldAt)) && !m.confirmed.CompareAndSwap(old, &toldAt); {
@@ -109,15 +120,36 @@ func (m *mirror) compare(ctx context.Context, u *source) error {
 	return nil
 }
 
+// noteTold counts an upstream among those that have told their newest round.
+func (m *mirror) noteTold(u *source) {
+	if u.told.Swap(true) {
+		return
+	}
+	told := m.told.Add(1)
+	if m.isMajority(int(told)) || u.URL == m.Pinned {
+		m.heard.Store(true)
+	}
+}
+
 const (
 	watchEvery  = 5 * time.Second
 	remindEvery = time.Minute
 )
 
-// warnIfCutOff is for a mirror that is late, and that no upstream has told of a newer round or of a halt.
+// warnIfCutOff is for a mirror that is late and stores nothing, and that has no news of a halt.
 func (m *mirror) warnIfCutOff(round uint64) {
+	if told := m.told.Load(); told > 0 && !m.heard.Load() {
+		m.cutOffLog.Do(func() {
+			m.Log.Error("this mirror waits until over half of its upstreams serve; take those that have gone off the "+
+				"list, or give it a live --pin that you trust", "serving", told, "upstreams", len(m.Upstreams))
+		})
+		return
+	}
 	if round < m.newest.Load() {
-		return // it is catching up
+		m.cutOffLog.Do(func() {
+			m.Log.Warn("upstreams have newer rounds, but none is being stored; if this lasts, check the disk", "round", round)
+		})
+		return
 	}
 	m.cutOffLog.Do(func() {
 		m.Log.Error("no upstream gives this mirror new rounds; if they are members that have left the beacon, "+
@@ -162,7 +194,7 @@ func (m *mirror) watch(ctx context.Context) error {
 			return nil
 		}
 		stuck := head.Round == before && !api.OnTime(m.Chain, head.Round, m.Now())
-		if stuck && !m.caughtUp() {
+		if stuck && (!m.caughtUp() || head.Round < m.newest.Load()) {
 			m.warnIfCutOff(head.Round)
 		} else if stuck && !halted { // an upstream has no newer round either
 			halted = true

@@ -22,6 +22,8 @@ const (
 	// A record lapses this long after its key has lost its seat. By then a leaver has opened its last rounds, and a
 	// member that has renewed has signed again. Otherwise the addresses of past thieves and colluders would add up.
 	lapseAfter = 20 * time.Minute
+	// The book's files are needed only at a start, so damage to them would otherwise wait unseen for one.
+	mendEvery = time.Minute
 )
 
 // An adopter is the state of the goroutine that alone writes the book.
@@ -29,11 +31,13 @@ type adopter struct {
 	proved    map[string]*wire.Address // by name, the offers whose owners have answered, and which wait for a hearing
 	retiredAt map[*wire.Address]time.Time
 	hearings  *rate.Limiter
+	savedAt   time.Time
 }
 
-func newAdopter() adopter {
-	return adopter{hearings: rate.NewLimiter(rate.Every(hearEvery), hearingsAtFirst)}
-}
+func newAdopter() adopter { return adopter{hearings: NewHearingBudget()} }
+
+// NewHearingBudget returns the budget for one kind of hearing that a peer can bring about at will.
+func NewHearingBudget() *rate.Limiter { return rate.NewLimiter(rate.Every(hearEvery), hearingsAtFirst) }
 
 // adopt brings the book up to date with the offers, as far as the budgets allow.
 func (s *Service) adopt(ctx context.Context) {
@@ -42,6 +46,8 @@ func (s *Service) adopt(ctx context.Context) {
 	for _, o := range s.othersOffers() {
 		name, address := string(o.record.Name), string(o.record.Address)
 		switch e, held := entries[name]; {
+		case held && s.Book.Learned(name) == "" && s.Book.listed(name) == "": // its line was deleted, which rules nothing
+			moves = append(moves, o)
 		case agree(e.record, o.record):
 		case held && string(e.record.Address) == address: // new keys, in the same place
 			entries[name] = entry{o.record, e.listed, e.span}
@@ -63,9 +69,10 @@ func (s *Service) adopt(ctx context.Context) {
 	if (len(s.proved)+len(lapsed) > 0 || s.Book.isDivided(entries, s.Chain.Newest())) && s.hearings.Allow() {
 		s.settle(ctx, entries, lapsed)
 	}
-	if maps.Equal(entries, s.Book.all()) {
+	if maps.Equal(entries, s.Book.all()) && (len(entries) == 0 || time.Since(s.savedAt) < mendEvery) {
 		return
 	}
+	s.savedAt = time.Now()
 	if err := s.Book.replace(entries); err != nil {
 		s.Log.Warn("members' addresses cannot be saved, and must be learned again after a restart", "error", err)
 	}
@@ -88,7 +95,8 @@ func (s *Service) probeAll(ctx context.Context, moves []*offer) {
 	var probing sync.WaitGroup
 	for i, o := range moves {
 		answered[i] = s.proved[string(o.record.Name)] == o.record
-		if !answered[i] && o.probes.Allow() {
+		if !answered[i] && !time.Now().Before(o.probeAt) && o.probes.Allow() {
+			o.probeAt = time.Now().Add(o.pause.Next())
 			probing.Go(func() { answered[i] = s.probe(ctx, o.record) })
 		}
 	}
