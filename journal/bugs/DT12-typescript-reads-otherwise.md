@@ -9,3 +9,5 @@
 **The fix.** Both read sheets by the same rules, and the cases have workbooks from LibreOffice, openpyxl and XlsxWriter.
 
 **The cost.** A plan that TypeScript made from a workbook that it misread now checks out only with its plain list, as it always did in Go.
+
+The other half of KB7, a drum that is `null`, is fixed too: see `TestANullDrumIsMalformed`.
