@@ -313,6 +313,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PG11](bugs/PG11-private-list-public-name.md) | A private list was saved under a public name | fixed | a tester |
 | [PG12](bugs/PG12-second-proofs-hide.md) | A second true file of proofs hid an entrant | fixed | a tester |
 | [NC1](bugs/NC1-lotto-told-to-draw-again.md) | An honest lotto was told to draw again | fixed | a tester |
+| [PG13](bugs/PG13-smaller-faults-of-the-page.md) | Smaller faults of the page | partly fixed | a tester |
+| [KB6](bugs/KB6-guesses-at-private-data.md) | Hashes confirm guesses at private data | open | a review |
 | [LM2](bugs/LM2-entrant-like-a-sum.md) | A file passes with an entrant who looks like a sum | fixed | a tester |
 | [W2](bugs/W2-total-row-drawn.md) | A "Total" row was drawn, and a column of tickets was ignored | fixed | a tester |
 | [W3](bugs/W3-list-sent-unseen.md) | `draw commit` showed its reading of the list only as it sent it | fixed | a tester |
