@@ -171,7 +171,7 @@ describe("the page", { timeout: 600_000 }, () => {
 
     const inTokyo = new Date(net.genesis_unix_ms + 4 * net.period_ms + 1000 + 9 * 3_600_000);
     await find(page, "#time", inTokyo.toISOString().slice(0, 19).replace(/:00$/, ""));
-    await sees(page, "#found-status", "Round 4 is verified");
+    await sees(page, "#found-status", "Round 5 is verified");
     for (const [typed, answer] of [
       ["1,000,000", /does not exist yet.*due in 23 days/],
       ["0", "no such round"],
