@@ -609,6 +609,10 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [NR2](bugs/NR2-hung-record-is-ok.md) | A member whose disk hangs during a vote is still called ok | fixed in part | a tester |
 | [NR3](bugs/NR3-late-firewall.md) | An address that answered 15 s late was not learned for five minutes | fixed | a tester |
 | [NR6](bugs/NR6-deleted-line.md) | A learned address was lost for good when its line left the list | fixed | a tester |
+| [DR6](bugs/DR6-contract-gives-a-second-value.md) | The contract gave a verified round a second value | fixed | a review |
+| [KB1](bugs/KB1-retired-keys-and-the-contract.md) | Retired keys stopped the contract, and can forge a round that it has not seen | fixed in part | a review |
+| [PU13](bugs/PU13-raffles-share-a-winner.md) | Example raffles that closed together drew the same ticket | fixed | a tester |
+| [PU14](bugs/PU14-handover-over-the-gas-cap.md) | At 600 members, a handover may not fit in a transaction | open | a tester |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.

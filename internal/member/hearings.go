@@ -25,7 +25,8 @@ func (s *Services) newHearings() *fetch.Hearings {
 		Role:   hearing.Role{TakesSides: true, Weigh: s.weigh},
 		Needed: s.needed(),
 		Objected: func(_ string, _ error, m *hearing.Machine) error {
-			if s.beyondCollusion(m)(m.Objectors()) {
+			// A later jury would rest on the very history that is in dispute.
+			if s.juryOf(s.Chain.Committee(0)).isConvincedBy(m.Objectors(), m.Count) {
 				return errors.Join(s.contradiction(), s.markContradicted())
 			}
 			return nil

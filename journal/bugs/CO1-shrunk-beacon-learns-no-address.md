@@ -19,6 +19,9 @@ The genesis is one such committee. The other is the newest that a jury has alrea
 | Use only the later jury | While seats are being replaced, a stale list needs the leavers that still run ([KK1](KK1-stale-list-keeps-keys.md)). |
 | **Either jury will do** | It was chosen. Nothing waits that did not wait before. |
 
+**What failed first.** We let either jury end a member as fooled too. `TestAShortListOfPeersDoesNotLowerHowManyMayCollude` then failed: once seven had become six, two thieves ended a sound member by contesting that very handover.
+So ending still takes the jury of the genesis, and a fooled member of a beacon that has shrunk to a third is not ended by its peers.
+
 **Cost.** A few more hearings after a motion that removes members. A member that cannot find the larger count asks once a minute until it does, or until its operator writes the committee's hash into `keys/witnessed`.
 
 **What is left.** A member that loses its keys' disk is back at the jury of the genesis. Confirming a block or a handover has its own count, and [CO3](CO3-moved-and-dead-halt.md) is in that.
