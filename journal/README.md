@@ -313,6 +313,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PG11](bugs/PG11-private-list-public-name.md) | A private list was saved under a public name | fixed | a tester |
 | [PG12](bugs/PG12-second-proofs-hide.md) | A second true file of proofs hid an entrant | fixed | a tester |
 | [NC1](bugs/NC1-lotto-told-to-draw-again.md) | An honest lotto was told to draw again | fixed | a tester |
+| [PG13](bugs/PG13-smaller-faults-of-the-page.md) | Smaller faults of the page | partly fixed | a tester |
+| [KB6](bugs/KB6-guesses-at-private-data.md) | Hashes confirm guesses at private data | open | a review |
 | [LM2](bugs/LM2-entrant-like-a-sum.md) | A file passes with an entrant who looks like a sum | fixed | a tester |
 | [W2](bugs/W2-total-row-drawn.md) | A "Total" row was drawn, and a column of tickets was ignored | fixed | a tester |
 | [W3](bugs/W3-list-sent-unseen.md) | `draw commit` showed its reading of the list only as it sent it | fixed | a tester |
@@ -605,9 +607,13 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB14](bugs/KB14-two-tips-after-a-resume.md) | After a resume, colluders can split the members between two tips | open | a review |
 | [KB28](bugs/KB28-resume-undoes-an-old-handover.md) | A resume can undo a handover during the upgrade from a16f3d4 | open | a review |
 | [NR1](bugs/NR1-long-period-restart.md) | With a long period, a restarted member gave 503 until the next round | fixed | a tester |
-| [NR2](bugs/NR2-hung-record-is-ok.md) | A member whose disk hangs during a vote is still called ok | open | a tester |
+| [NR2](bugs/NR2-hung-record-is-ok.md) | A member whose disk hangs during a vote is still called ok | fixed in part | a tester |
 | [NR3](bugs/NR3-late-firewall.md) | An address that answered 15 s late was not learned for five minutes | fixed | a tester |
 | [NR6](bugs/NR6-deleted-line.md) | A learned address was lost for good when its line left the list | fixed | a tester |
+| [DR6](bugs/DR6-contract-gives-a-second-value.md) | The contract gave a verified round a second value | fixed | a review |
+| [KB1](bugs/KB1-retired-keys-and-the-contract.md) | Retired keys stopped the contract, and can forge a round that it has not seen | fixed in part | a review |
+| [PU13](bugs/PU13-raffles-share-a-winner.md) | Example raffles that closed together drew the same ticket | fixed | a tester |
+| [PU14](bugs/PU14-handover-over-the-gas-cap.md) | At 600 members, a handover may not fit in a transaction | open | a tester |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.
