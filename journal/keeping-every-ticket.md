@@ -45,3 +45,8 @@ and a lost draw gets a zero leaf. The reader gives up after 64 damaged lines in 
 
 `lab/offices` plays each fault against a relay and a Node office, on one devnet with blocks of 0.4 s, while three buyers ask for tickets. A checker of the buyers' own must then pass a receipt
 for every ticket, first from that office and then from one in the other language. An office must also sell after each fault, so none passes by refusing. Power cuts and full disks are those of a real ext4 volume.
+
+It took 164 s and 169 s on three shared cores. On `bd7d54a`, with each language kept to itself so that the locks hid nothing, only the kills and power cuts passed in both, and the full disk and the old lock in Node.
+Its first form let that release's Node office through with half of the mirrors dead. The case now restarts the office, since a client that stays on time needs no confirmations, and waits for the window's end by the chain and not by the clock.
+
+A tester feared that a window could pass while the beacon catches up. With all members paused for three windows, each language's office sold 15 tickets and then refused, and all 30 had their results (one run).
