@@ -131,7 +131,7 @@ func TestContentsThatTheirHeaderContradictsAreHoles(t *testing.T) {
 		table := s.tables[kind]
 		r := table.newRun(Span{number, number + 1})
 		r.set(number, wantedRecord(table, 100))
-		must(t, table.write(r, spans{r.Span}))
+		must(t, table.write(r, spans{r.Span}, nil))
 	}
 	s = openOn(t, d)
 	must(t, s.Scrub(t.Context()))

@@ -99,7 +99,7 @@ type part struct {
 
 // writeParts writes durably.
 func writeParts(d disk, places []string, parts ...part) error {
-	f, err := openToWrite(d, places)
+	f, _, err := openToWrite(d, places)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,11 @@ import (
 // So the sectors go to the redo file first, from which the next start restores them.
 //
 // That makes them durable, so their own file is synced later, when nobody is waiting for the disk.
-func (t *table) writeShared(r run, wanted spans) error {
+func (t *table) writeShared(r run, wanted spans, hidden unseen) error {
+	places, err := t.safePlaces(r, hidden)
+	if err != nil {
+		return err
+	}
 	redo := slices.Concat(binary.BigEndian.AppendUint64(nil, r.First), r.data)
 	redoFile := &t.redoFile
 	if t.newestFile != nil && wanted.end() > t.contents.Load().end {
@@ -20,14 +24,14 @@ func (t *table) writeShared(r run, wanted spans) error {
 	if err := redoFile.save(redo); err != nil {
 		return err
 	}
-	f, err := openToWrite(t.store.disk, t.places(r.First))
+	f, path, err := openToWrite(t.store.disk, places)
 	if err != nil {
 		return err
 	}
 	if _, err := f.WriteAt(r.data, t.offset(r.First)); err != nil {
 		return errors.Join(err, f.Close())
 	}
-	t.unsynced = f
+	t.unsynced, t.lastWrite = f, written{path, r.Span}
 	select {
 	case t.store.wroteOpenings <- struct{}{}:
 	default:
@@ -93,7 +97,8 @@ func (t *table) replayRedo() error {
 }
 
 func (t *table) restore(redo run) error {
-	r, err := t.read(redo.Span, true)
+	hidden := unseen{}
+	r, err := t.readNoting(redo.Span, true, hidden.add)
 	if err != nil {
 		return err
 	}
@@ -101,5 +106,9 @@ func (t *table) restore(redo run) error {
 		return nil
 	}
 	r.fillFrom(redo)
-	return writeParts(t.store.disk, t.places(r.First), part{t.offset(r.First), r.data})
+	places, err := t.safePlaces(r, hidden)
+	if err != nil {
+		return err
+	}
+	return writeParts(t.store.disk, places, part{t.offset(r.First), r.data})
 }

@@ -30,20 +30,20 @@ func (l *layout) places(number uint64) (places []string) {
 }
 
 // openToWrite opens the first of a file's places that is not damaged. If none opens, its server waits.
-func openToWrite(d disk, places []string) (f file, err error) {
-	for _, path := range places {
+func openToWrite(d disk, places []string) (f file, path string, err error) {
+	for _, path = range places {
 		f, err = d.Open(path, os.O_RDWR)
 		if errors.Is(err, fs.ErrNotExist) {
 			f, err = create(d, path)
 			if err == nil || opens(d, filepath.Dir(path)) {
-				return f, err // once the folder is there, a failure may be that of a sync, which must stop the store
+				return f, path, err // once the folder is there, a failure may be that of a sync, which must stop the store
 			}
 		}
 		if !durable.IsDamage(err) {
-			return f, err
+			return f, path, err
 		}
 	}
-	return nil, cmp.Or(durable.Judge(places[0], err), err)
+	return nil, "", cmp.Or(durable.Judge(places[0], err), err)
 }
 
 func opens(d disk, path string) bool {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,7 @@ type table struct {
 	reach      uint64     // as in index
 	redoFile   stateFile  // the last write to shared sectors; only openings have those
 	newestFile *stateFile // on a member, the redo file of writes that move the head
+	lastWrite  written    // to shared sectors, by this process
 	unsynced   file       // the table's own file, if the last write to shared sectors is durable only in a redo file
 	recovered  []run      // in an inspected store, what a start would write; it is set before any reader comes
 }
@@ -70,9 +72,14 @@ func (t *table) reportDamage(lost spans) {
 }
 
 // read returns slots of one zone. Those that damage keeps it from reading are zeros, as are those of another block.
-func (t *table) read(span Span, uncached bool) (r run, err error) {
+func (t *table) read(span Span, uncached bool) (run, error) {
+	return t.readNoting(span, uncached, func(string, Span) {})
+}
+
+// readNoting also tells failed of the slots that a file holds, but did not give.
+func (t *table) readNoting(span Span, uncached bool, failed func(path string, slots Span)) (r run, err error) {
 	for _, path := range t.places(span.First) {
-		found, err := t.readPlace(path, span, uncached)
+		found, err := t.readPlace(path, span, uncached, failed)
 		if err == nil {
 			err = t.dropForeign(found)
 		}
@@ -96,12 +103,15 @@ func (t *table) read(span Span, uncached bool) (r run, err error) {
 }
 
 // readPlace returns a run of no slots if there is no such file, or it is too damaged to open.
-func (t *table) readPlace(path string, span Span, uncached bool) (run, error) {
+func (t *table) readPlace(path string, span Span, uncached bool, failed func(string, Span)) (run, error) {
 	t.store.readers <- struct{}{}
 	defer func() { <-t.store.readers }()
 	f, err := t.store.disk.Open(path, os.O_RDONLY)
 	if err != nil {
 		t.countReadError(path, err)
+		if !errors.Is(err, fs.ErrNotExist) {
+			failed(path, span)
+		}
 		return run{}, durable.UnlessDamage(err)
 	}
 	defer f.Close()
@@ -118,10 +128,14 @@ func (t *table) readPlace(path string, span Span, uncached bool) (run, error) {
 	}
 	t.countReadError(path, err)
 	// One bad sector fails a whole read, so read around it.
+	length, unsized := f.Size()
 	for rest, offset := r.data, t.offset(span.First); len(rest) > 0; {
 		size := min(len(rest), sectorSize-int(offset%sectorSize))
-		if _, err := f.ReadAt(rest[:size], offset); durable.UnlessDamage(err) != nil {
+		_, err := f.ReadAt(rest[:size], offset)
+		if durable.UnlessDamage(err) != nil {
 			return r, err
+		} else if done := len(r.data) - len(rest); err != nil && (offset < length || unsized != nil) {
+			failed(path, Span{span.First + uint64(done/r.slot), span.First + uint64((done+size-1)/r.slot) + 1})
 		}
 		rest, offset = rest[size:], offset+int64(size)
 	}
@@ -240,7 +254,8 @@ func (t *table) putZone(numbers spans, record func(number uint64) []byte) error 
 	if len(numbers) == 0 {
 		return nil
 	}
-	r, err := t.read(t.sectorsOf(Span{numbers[0].First, numbers.end()}), false)
+	hidden := unseen{}
+	r, err := t.readNoting(t.sectorsOf(Span{numbers[0].First, numbers.end()}), false, hidden.add)
 	if err != nil {
 		return err
 	}
@@ -255,7 +270,7 @@ func (t *table) putZone(numbers spans, record func(number uint64) []byte) error 
 		}
 	}
 	t.fillFromRedo(r)
-	if err := t.store.fail(t.write(r, wanted)); err != nil {
+	if err := t.store.fail(t.write(r, wanted, hidden)); err != nil {
 		return err
 	}
 	damaged := t.contents.Load().damaged
@@ -296,7 +311,7 @@ func (t *table) readBack(slots Span, repaired spans) error {
 }
 
 // write stores some of a run's records durably.
-func (t *table) write(r run, wanted spans) error {
+func (t *table) write(r run, wanted spans, hidden unseen) error {
 	if err := t.syncShared(); err != nil {
 		return err
 	}
@@ -304,7 +319,7 @@ func (t *table) write(r run, wanted spans) error {
 		return err
 	}
 	if t.perSector > 1 {
-		return t.writeShared(r, wanted)
+		return t.writeShared(r, wanted, hidden)
 	}
 	var parts []part
 	for _, s := range wanted {

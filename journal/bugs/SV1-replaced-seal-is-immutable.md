@@ -1,12 +1,12 @@
 # SV1: After a resume, a server gave the replaced seal as immutable
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestNothingOfAReplacedSealIsKeptOrCalledImmutable`, `TestATileFollowsAReplacedSeal`
+**State:** fixed. **Found by:** a tester. **Test:** `TestNothingOfAReplacedSealIsKeptOrCalledImmutable`, `TestATileFollowsAReplacedSeal`, `TestAReplacedSealIsNotKeptThoughItIsNotTheNewest`
 
 **How it showed.** A reader asked a mirror for its newest seal. The members then lost the next block, and were resumed. The mirror's store took the new seal, but readers still got the old one, to keep for a year.
 
 **Cause.** Rendered bodies were kept by number alone. Three twins were found by reading, in members, mirrors and relays alike.
 
-- Tiles, transcripts and rounds were kept so too, with the old seal's certificates.
+- Tiles, transcripts and rounds were kept so too, with the old seal's certificates. So were the seals for leases, but for the newest.
 - A block counted as settled once the head was past its first round. But a head can skip ahead, before the store has heard of the resume. The old seal and shares were then immutable with no cache at all.
 - A round was always immutable, though the next block picks its certificate.
 

@@ -25,6 +25,7 @@ import (
 
 // A Store holds verified history, as a [store.Store] does.
 type Store interface {
+	Replaced() uint64
 	Head() store.Head
 	Opening(round uint64) (spec.Opening, error)
 	Seal(height uint64) (*spec.Seal, error)

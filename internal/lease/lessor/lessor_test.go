@@ -25,6 +25,7 @@ type shelf struct {
 	mu      sync.Mutex
 	round   uint64
 	hole    uint64
+	resumes uint64 // each of which has replaced the second block
 	changed chan struct{}
 }
 
@@ -52,7 +53,23 @@ func (s *shelf) Opening(round uint64) (spec.Opening, error) {
 	return copyOf(round).Opening, nil
 }
 
-func (s *shelf) Seal(height uint64) (*spec.Seal, error) { return network().Seal(height), nil }
+func (s *shelf) Seal(height uint64) (*spec.Seal, error) {
+	if height == 1 && s.resumes > 0 {
+		return network().OtherFirstSeal(), nil
+	}
+	return network().Seal(height), nil
+}
+
+func (s *shelf) Replaced() uint64 { return s.resumes }
+
+func TestAReplacedSealIsNotKeptThoughItIsNotTheNewest(t *testing.T) {
+	r := newRig(1)
+	r.shelf.resumes++
+	r.load(r.shelf.Head())
+	if !bytes.Equal(r.recent.Load().seals[1], network().OtherFirstSeal().Bytes()) {
+		t.Error("it still gives the seal from before the resume")
+	}
+}
 
 // A rig is a server with no socket, and a clock that the test moves.
 type rig struct {

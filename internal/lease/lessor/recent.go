@@ -21,6 +21,7 @@ type recent struct {
 	committee spec.Hash
 	openings  []byte            // of consecutive rounds, through the newest
 	seals     map[uint64][]byte // by height
+	replaced  uint64            // the store's count of replaced seals, from before those were read
 }
 
 // openingsFrom returns at most count openings, and none if the first is not held.
@@ -61,6 +62,10 @@ func (s *server) load(head store.Head) {
 		}
 	}
 	whole := *r
+	whole.replaced = s.Store.Replaced()
+	if whole.replaced != old.replaced {
+		old = new(recent)
+	}
 	whole.seals = s.loadSeals(old, head)
 	s.recent.Store(&whole)
 }
@@ -81,11 +86,11 @@ func (s *server) loadOpenings(old *recent, newest uint64) []byte {
 	return openings
 }
 
-// loadSeals reads the newest seal anew each time, since a resume can replace the block that it names.
+// loadSeals reads the seals near the present that old lacks.
 func (s *server) loadSeals(old *recent, head store.Head) map[uint64][]byte {
 	seals, present := map[uint64][]byte{}, s.Chain.HeightOf(s.Chain.EpochOf(max(1, head.Round)))
 	for height := present - min(present-1, nearBlocks); height <= min(present+nearBlocks, head.Sealed); height++ {
-		if old.seals[height] != nil && height < old.sealed {
+		if old.seals[height] != nil {
 			seals[height] = old.seals[height]
 		} else if seal, err := s.Store.Seal(height); err == nil {
 			seals[height] = seal.Bytes()
