@@ -313,6 +313,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PG11](bugs/PG11-private-list-public-name.md) | A private list was saved under a public name | fixed | a tester |
 | [PG12](bugs/PG12-second-proofs-hide.md) | A second true file of proofs hid an entrant | fixed | a tester |
 | [NC1](bugs/NC1-lotto-told-to-draw-again.md) | An honest lotto was told to draw again | fixed | a tester |
+| [PG13](bugs/PG13-smaller-faults-of-the-page.md) | Smaller faults of the page | partly fixed | a tester |
+| [KB6](bugs/KB6-guesses-at-private-data.md) | Hashes confirm guesses at private data | open | a review |
 | [LM2](bugs/LM2-entrant-like-a-sum.md) | A file passes with an entrant who looks like a sum | fixed | a tester |
 | [W2](bugs/W2-total-row-drawn.md) | A "Total" row was drawn, and a column of tickets was ignored | fixed | a tester |
 | [W3](bugs/W3-list-sent-unseen.md) | `draw commit` showed its reading of the list only as it sent it | fixed | a tester |
@@ -489,6 +491,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [DT17](bugs/DT17-batch-ignores-closing-time.md) | `ticket batch` gave a second day's draw the first day's codes | fixed | a tester |
 | [DT18](bugs/DT18-relay-changes-a-label.md) | A relay changed a label unseen | fixed | a tester |
 | [SV2](bugs/SV2-next-past-its-deadline.md) | `/next` named a round that was no longer secret | fixed | two testers, one of whom called it DT19 |
+| [NO6](bugs/NO6-node-office-cannot-reopen.md) | A Node office could not open a large batch that it had written | fixed | a tester |
 | [QA3](bugs/QA3-backdated-stamp.md) | In TypeScript, retired keys could forge a stamp for any later draw | fixed | a tester |
 | [Q4](bugs/Q4-refused-lineage-hides-progress.md) | A refused lineage made the TypeScript client give up on an honest one | fixed | a review |
 | [QA4](bugs/QA4-callbacks-get-uncompared-answers.md) | Callbacks were handed stamps and rounds that had not been compared | fixed | a review |
@@ -604,7 +607,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB14](bugs/KB14-two-tips-after-a-resume.md) | After a resume, colluders can split the members between two tips | open | a review |
 | [KB28](bugs/KB28-resume-undoes-an-old-handover.md) | A resume can undo a handover during the upgrade from a16f3d4 | open | a review |
 | [NR1](bugs/NR1-long-period-restart.md) | With a long period, a restarted member gave 503 until the next round | fixed | a tester |
-| [NR2](bugs/NR2-hung-record-is-ok.md) | A member whose disk hangs during a vote is still called ok | open | a tester |
+| [NR2](bugs/NR2-hung-record-is-ok.md) | A member whose disk hangs during a vote is still called ok | fixed in part | a tester |
 | [NR3](bugs/NR3-late-firewall.md) | An address that answered 15 s late was not learned for five minutes | fixed | a tester |
 | [NR6](bugs/NR6-deleted-line.md) | A learned address was lost for good when its line left the list | fixed | a tester |
 
