@@ -98,6 +98,8 @@ If you get no receipt, give the signed ticket in its place, to see the result yo
 				return errNoList
 			} else if err != nil {
 				return verdict(err)
+			} else if a.Forged != "" {
+				return invalid{fmt.Errorf("%s is false: %s", f.file, a.Forged)}
 			}
 			return cmp.Or(f.printAnswer(cmd.OutOrStdout(), a), verdictOnTicket(a))
 		},
@@ -235,8 +237,6 @@ func (f *ticketFindFlags) printAnswer(w io.Writer, a *draw.Answer) error {
 
 func verdictOnTicket(a *draw.Answer) error {
 	switch {
-	case a.Forged != "":
-		return invalid{fmt.Errorf("the ticket's file is false: %s", a.Forged)}
 	case a.Status == draw.Void:
 		return invalid{fmt.Errorf("the ticket is void: %s", a.Why)}
 	case a.Status == draw.Withheld:
