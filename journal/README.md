@@ -615,6 +615,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB1](bugs/KB1-retired-keys-and-the-contract.md) | Retired keys stopped the contract, and can forge a round that it has not seen | fixed in part | a review |
 | [PU13](bugs/PU13-raffles-share-a-winner.md) | Example raffles that closed together drew the same ticket | fixed | a tester |
 | [PU14](bugs/PU14-handover-over-the-gas-cap.md) | At 600 members, a handover may not fit in a transaction | open | a tester |
+| [XS3](bugs/XS3-forged-epoch-locks-the-stakes.md) | A forged epoch locked a raffle's stakes up | fixed | a tester |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.

@@ -24,3 +24,8 @@ A figure is measured unless it says otherwise.
 | A list of entrants is read rightly or refused ([W2](bugs/W2-total-row-drawn.md)). | A script whose list is sound but looks misread needs [a flag](../docs/LISTS.md), and one in Windows-1252 needs `--encoding`. |
 
 The members' protocol, the signing record and the key file changed their formats. [The changelog](../CHANGELOG.md) says what an operator must do.
+
+## The fixes after `bd7d54a`
+Each bug's page has its cost. The only one on the path of a read is [SV1](bugs/SV1-replaced-seal-is-immutable.md)'s, which asks whether a round may be called immutable.
+We timed `go test ./internal/api -run '^$' -bench BenchmarkRead -benchtime 4s` before and after, in turn, on 32 idle EPYC cores. A read took 928, 972 and 901 ns before, and 852, 913 and 908 ns after, so no cost shows.
+The brief's full load has not been played with the longer lists of upstreams.

@@ -51,7 +51,7 @@ contract Beacon {
     uint64 private acceptedEpochs; // one more than the newest epoch of an accepted round
     mapping(bytes32 id => uint256 numberPlusOne) private known;
     mapping(bytes32 headerAndCertificate => bool passed) private certified;
-    mapping(uint64 epoch => bytes32 root) private roots; // of the epochs that have given a value
+    mapping(uint256 epoch => bytes32 root) private roots; // of the epochs that have given a value
     mapping(uint256 handover => uint256 time) private finalAt;
     mapping(address roster => bool ours) private shelved;
 
@@ -104,23 +104,22 @@ contract Beacon {
     /// @param round The binary form of section 5.
     /// @param ys The y of its opening, of its V and of its certificate's signature.
     function verify(bytes calldata round, bytes calldata ys) external returns (uint64 number, bytes32 randomness) {
-        if (conflicted) revert Conflicted();
-        uint256 signedAt = 152 + 32 * DEPTH;
-        if (round.length < signedAt + HEADER + 49 || round.length > signedAt + HEADER + 176 || ys.length != 192) {
-            revert Malformed("wrong length");
-        }
-        bytes calldata signed = round[signedAt:];
-        accept(signed, ys[144:]);
-        number = uint64(bytes8(round));
-        if (number == 0 || dueMs(number) > END_MS || (number - 1) / ROUNDS != epochOf(signed)) {
-            revert Invalid("not this round's epoch");
-        }
-        if (rootOf(round) != bytes32(signed[136:168])) revert Invalid("not this round's V");
-        bytes memory opening = Curve.g1(bytes.concat(round[8:56], ys[:48]));
-        if (!Curve.pairs(opening, Curve.H, Curve.g2(bytes.concat(round[56:152], ys[48:144])))) {
-            revert Invalid("the opening does not match V");
-        }
+        bytes32 root;
+        (number, root) = checkRound(round, ys);
+        // A root fixes all of an epoch's values, so holding on to the first leaves each round only one.
+        uint256 epoch = (number - 1) / ROUNDS;
+        if (roots[epoch] == 0) roots[epoch] = root;
+        if (roots[epoch] != root) revert Invalid("the epoch has given other values");
         randomness = tagged("value", bytes.concat(CHAIN, round[:56]));
+    }
+
+    /// @notice Returns the number of a round that `verify` refuses only because its epoch has given other values.
+    /// One of the two is forged, so whoever waits for that round should give its stakes back.
+    function barred(bytes calldata round, bytes calldata ys) external returns (uint64 number) {
+        bytes32 root;
+        (number, root) = checkRound(round, ys);
+        bytes32 held = roots[(number - 1) / ROUNDS];
+        if (held == 0 || held == root) revert Invalid("the round is not barred");
     }
 
     /// @notice Takes one handover (section 11). Anybody may pass it on, and somebody should, as soon as it exists.
@@ -153,6 +152,26 @@ contract Beacon {
         return START_MS + round * PERIOD_MS;
     }
 
+    function checkRound(bytes calldata round, bytes calldata ys) private returns (uint64 number, bytes32 root) {
+        if (conflicted) revert Conflicted();
+        uint256 signedAt = 152 + 32 * DEPTH;
+        if (round.length < signedAt + HEADER + 49 || round.length > signedAt + HEADER + 176 || ys.length != 192) {
+            revert Malformed("wrong length");
+        }
+        bytes calldata signed = round[signedAt:];
+        accept(signed, ys[144:]);
+        number = uint64(bytes8(round));
+        if (number == 0 || dueMs(number) > END_MS || (number - 1) / ROUNDS != epochOf(signed)) {
+            revert Invalid("not this round's epoch");
+        }
+        root = bytes32(signed[136:168]);
+        if (rootOf(round) != root) revert Invalid("not this round's V");
+        bytes memory opening = Curve.g1(bytes.concat(round[8:56], ys[:48]));
+        if (!Curve.pairs(opening, Curve.H, Curve.g2(bytes.concat(round[56:152], ys[48:144])))) {
+            revert Invalid("the opening does not match V");
+        }
+    }
+
     /// @dev Steps 5 to 8 of section 4, for a header that is followed by its certificate.
     function accept(bytes calldata signed, bytes calldata y) private {
         if (bytes32(signed) != CHAIN) revert Invalid("another chain");
@@ -171,13 +190,6 @@ contract Beacon {
             if (next > newest) revert Unknown();
             revert Invalid("not the next epoch's committee");
         }
-        settle(epoch, bytes32(signed[136:168]));
-    }
-
-    /// @dev A root fixes all of an epoch's values, so holding on to the first leaves each round only one.
-    function settle(uint64 epoch, bytes32 root) private {
-        if (roots[epoch] == 0) roots[epoch] = root;
-        if (roots[epoch] != root) revert Invalid("the epoch has given other values");
         if (epoch >= acceptedEpochs) acceptedEpochs = epoch + 1;
     }
 

@@ -31,6 +31,7 @@ contract Raffle {
     string public label;
     address[] public entrants;
     address public winner;
+    bool public abandoned;
     mapping(address entrant => uint256 paid) private stakes;
 
     event Drawn(address indexed winner, uint64 ticket);
@@ -54,7 +55,7 @@ contract Raffle {
     }
 
     function draw(bytes calldata round, bytes calldata ys) external {
-        if (block.timestamp < CLOSES || entrants.length == 0 || winner != address(0)) revert Refused("no draw is due");
+        checkDue();
         (uint64 number, bytes32 value) = BEACON.verify(round, ys);
         if (number != ROUND) revert Refused("another round");
         uint64 ticket = die(BEACON.CHAIN(), number, value, label, uint64(entrants.length));
@@ -62,15 +63,22 @@ contract Raffle {
         emit Drawn(winner, ticket);
     }
 
+    /// @notice Ends the raffle with no winner, given its round, if a forger has brought another of that epoch first.
+    function abandon(bytes calldata round, bytes calldata ys) external {
+        checkDue();
+        if (BEACON.barred(round, ys) != ROUND) revert Refused("another round");
+        abandoned = true;
+    }
+
     function collect() external {
         if (msg.sender != winner) revert Refused("not the winner");
         pay(address(this).balance);
     }
 
-    /// @notice Gives the caller's stakes back once the beacon's contract has stopped, and so no draw can come.
+    /// @notice Gives the caller's stakes back once no draw can come.
     /// A refund after a timeout would pay the losers for holding the draw back.
     function refund() external {
-        if (winner != address(0) || !BEACON.conflicted()) revert Refused("no refund is due");
+        if (winner != address(0) || !(abandoned || BEACON.conflicted())) revert Refused("no refund is due");
         uint256 owed = stakes[msg.sender];
         stakes[msg.sender] = 0;
         pay(owed);
@@ -79,5 +87,10 @@ contract Raffle {
     function pay(uint256 amount) private {
         (bool paid, ) = msg.sender.call{value: amount}("");
         if (!paid) revert Refused("the payment failed");
+    }
+
+    function checkDue() private view {
+        bool isOver = winner != address(0) || abandoned;
+        if (block.timestamp < CLOSES || entrants.length == 0 || isOver) revert Refused("no draw is due");
     }
 }

@@ -72,3 +72,19 @@ test(
     await assert.rejects(beacon("verify", ofRound(thieves.round(3))));
   }),
 );
+
+test("a raffle whose true round the thieves have barred gives its stakes back", async () => {
+  const [machine, chain, thieves] = [await Machine.start(), new MadeUp(4, 2), new MadeUp(4, 2, 777)];
+  const beacon = await machine.beacon(chain.info);
+  const raffle = await raffleOfThreeTickets(machine, beacon);
+  const round = Number(await raffle("ROUND"));
+  await assert.rejects(raffle("abandon", ofRound(chain.round(round))), /not barred/);
+  await beacon("verify", ofRound(thieves.round(1)));
+  await assert.rejects(raffle("abandon", ofRound(chain.round(1))), /another round/);
+  await beacon("verify", ofRound(thieves.round(round)));
+  await assert.rejects(raffle("abandon", ofRound(thieves.round(round))), /not barred/);
+  await raffle("abandon", ofRound(chain.round(round)));
+  await assert.rejects(raffle("draw", ofRound(thieves.round(round))), /no draw is due/);
+  await raffle("refund", [], { from: 1 });
+  assert.equal(await balanceOf(machine, 1), 1000n);
+});

@@ -48,7 +48,7 @@ func TestTheWaitForServersBeginsWhenTheMemberCouldVote(t *testing.T) {
 	})
 }
 
-// Otherwise one mirror that every operator has named could stop the beacon.
+// Otherwise one hostile mirror that every operator has named beside sound ones could stop the beacon.
 func TestAServerHoldsAMemberUpForLongOnlyWithProof(t *testing.T) {
 	f := withSilentServer(t)
 	f.copied.Add(1)

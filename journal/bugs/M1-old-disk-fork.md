@@ -80,3 +80,5 @@ A chain for draws takes three commands, and not two.
 **What is left.** A mirror that was restored too, or lies, and is the only one to answer, lets its member vote. So the guide says to name none that could be restored with the member.
 
 **On real processes.** Four members went back to snapshots while their mirror was cut off. With the old wait of 20 s, round 32 got a second value. Now none votes until the mirror is back.
+
+**This made P24 weaker,** which now has that condition: we chose a halt over two values. Most fault scenarios, and most of the promise check, start from a devnet, and so still play their restarts with the guard off.
