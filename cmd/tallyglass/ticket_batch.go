@@ -137,7 +137,7 @@ func (f *batchFlags) makeBatch(path string, batch *draw.Batch, now time.Time) (*
 	} else if !closes.After(now) {
 		return nil, errors.New("that closing time has passed, so no buyer would accept the tickets")
 	}
-	err = eachPlan(path, func(p *plannedDraw, list *draw.List) error {
+	err = eachPlan(path, calls.Decode, func(p *plannedDraw, list *draw.List) error {
 		_, err := batch.Add(p.Rules, list, closes)
 		return err
 	})
@@ -173,10 +173,10 @@ type plannedDraw struct {
 	draw.Names
 }
 
-func eachPlan(path string, visit func(*plannedDraw, *draw.List) error) error {
+func eachPlan(path string, decode func([]byte, any) error, visit func(*plannedDraw, *draw.List) error) error {
 	return eachJSON(path, func(value json.RawMessage) error {
 		var p plannedDraw
-		if err := calls.Decode(value, &p); err != nil {
+		if err := decode(value, &p); err != nil {
 			return err
 		}
 		list, err := p.List()
@@ -190,7 +190,8 @@ func eachPlan(path string, visit func(*plannedDraw, *draw.List) error) error {
 // matchPlans sees that a file of plans is the one that a batch was made from, and returns each draw's names.
 func matchPlans(path string, batch *draw.Batch) (names []draw.Names, _ error) {
 	other := errors.New("the batch was made from other plans; for a new batch, choose another --out")
-	err := eachPlan(path, func(p *plannedDraw, list *draw.List) error {
+	// The batch proves each plan, so this need not be strict. An earlier release made batches from laxer files.
+	err := eachPlan(path, json.Unmarshal, func(p *plannedDraw, list *draw.List) error {
 		if !batch.Has(len(names), p.Rules, list) {
 			return other
 		}

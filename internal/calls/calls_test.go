@@ -71,6 +71,7 @@ func TestGamesGiveWhatTheLibraryDoes(t *testing.T) {
 	for call, want := range map[[2]string][]int{
 		{"dice", ``}:                               must(s.Dice("é", 1, 6)),
 		{"dice", `,"count":30,"sides":20`}:         must(s.Dice("é", 30, 20)),
+		{"dice", `,"Count":30`}:                    must(s.Dice("é", 30, 6)),
 		{"shuffle", `,"of":52`}:                    must(s.Shuffle("é", 52)),
 		{"sample", `,"of":1000,"count":9`}:         must(s.Sample("é", 9, 1000)),
 		{"pick", `,"weights":[1e-05,2.5E-5,1E+1]`}: {must(s.Pick("é", []string{"0.00001", "0.000025", "10"}))},
@@ -120,7 +121,7 @@ func TestBadRequestsAreToldWhy(t *testing.T) {
 		{post("/game/dice", `{"round":1}`), 400, "label"},
 		{post("/game/dice", `{"round":1,"label":"Ann \ud83d"}`), 400, "surrogate"},
 		{post("/game/dice", `{"round":1,"label":"a","label":"b"}`), 400, "duplicate"},
-		{post("/game/dice", `{"round":1,"label":"a","Label":"b"}`), 400, `"Label"`},
+		{post("/game/dice", `{"round":1,"label":"a","Label":"b"}`), 400, "duplicate"},
 		{post("/game/dice", `{"round":1,"label":"a"}}`), 400, "more than one"},
 		{post("/game/dice", "{\"round\":1,\"label\":\"\xe9\"}"), 400, "UTF-8"},
 		{post("/game/dice", `{"round":1,"label":"a","secret":"`+strings.Repeat("1", 64)+`"}`), 400, "alone"},

@@ -14,7 +14,7 @@ import (
 )
 
 var strictly = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv2.RejectUnknownMembers(true),
-	jsonv2.MatchCaseInsensitiveNames(false), jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false),
+	jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false),
 	jsonv2.WithUnmarshalers(jsonv2.UnmarshalFromFunc(refuseNullInList)))
 
 // refuseNullInList keeps a missing card or name from becoming an empty one. A field that is null is only left out.
@@ -25,7 +25,7 @@ func refuseNullInList(in *jsontext.Decoder, _ *string) error {
 	return errors.ErrUnsupported // which leaves the text to the library
 }
 
-// Decode reads what a user's program has written. It refuses a field that is unknown, repeated or in another case,
+// Decode reads what a user's program has written. It refuses a field that is unknown or repeated in any case,
 // and half of a character, since each would give another result unseen.
 func Decode(data []byte, v any) error {
 	in := jsontext.NewDecoder(bytes.NewBuffer(data))
