@@ -5,6 +5,7 @@ package importer
 import (
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +17,8 @@ type style struct {
 	// A code such as "A-"000 has the text around its places for digits, of which the last so many show a zero.
 	around []string
 	zeros  int
+	// A format such as ;;; shows nothing of a number, or of a text.
+	masksNumber, masksText bool
 }
 
 const maxFormat = 255
@@ -32,13 +35,25 @@ var (
 
 func styleOf(format string) style {
 	if len(format) > 4*maxFormat {
-		return style{}
+		return style{masksNumber: true, masksText: true}
 	}
-	s, isCode := style{around: []string{""}}, true
+	sections := [][]string{nil} // for positive numbers, negative ones, zero and text
 	for _, token := range formatToken.FindAllString(format, -1) {
-		if token == ";" { // the rest is for negative numbers
-			break
+		if last := len(sections) - 1; token == ";" {
+			sections = append(sections, nil)
+		} else {
+			sections[last] = append(sections[last], token)
 		}
+	}
+	s := styleOfNumbers(sections[0])
+	s.masksNumber = s.masksNumber && format != ""
+	s.masksText = len(sections) > 3 && !slices.Contains(sections[3], "@")
+	return s
+}
+
+func styleOfNumbers(tokens []string) style {
+	s, isCode := style{around: []string{""}}, true
+	for _, token := range tokens {
 		switch text := &s.around[len(s.around)-1]; {
 		case dateToken.MatchString(token):
 			return style{look: date}
@@ -56,12 +71,12 @@ func styleOf(format string) style {
 		}
 	}
 	if !isCode || len(s.around) == 1 || (s.zeros <= 1 && strings.Join(s.around, "") == "") {
-		return style{}
+		return style{masksNumber: len(s.around) == 1 && !slices.Contains(tokens, "@")}
 	}
 	return s
 }
 
-// show gives a date as 2031-01-31, a code with its zeros and letters, and any other number to 15 digits.
+// show gives a date as 2031-01-31, and any other number to 15 digits.
 func (s style) show(stored string, from1904 bool) string {
 	text := stored
 	if s.look&date != 0 || !isDigits(stored) {
@@ -77,8 +92,13 @@ func (s style) show(stored string, from1904 bool) string {
 			text = "0"
 		}
 	}
+	return text
+}
+
+// code gives a whole number its zeros and letters, and returns nothing if it has none.
+func (s style) code(text string) string {
 	if s.around == nil || !isDigits(text) {
-		return text
+		return ""
 	}
 	digits, places := strings.Repeat("0", max(0, s.zeros-len(text)))+text, len(s.around)-1
 	var shown strings.Builder

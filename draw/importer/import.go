@@ -88,7 +88,7 @@ func importBy(former bool, source Source, answers Answers, game draw.Rules) (*Re
 	result.Reading = answers
 	r := &reading{
 		Answers: answers, Result: result, game: game, former: former,
-		keep: setOf(answers.Keep), drop: setOf(answers.Drop), joined: map[int]bool{},
+		keep: setOf(answers.Keep), drop: setOf(answers.Drop), joined: map[int]bool{}, disguised: map[int]bool{},
 	}
 	rows, isTable, err := r.rowsIn(source)
 	if err == nil && len(rows) > 0 {
@@ -122,6 +122,7 @@ func (r *reading) read(rows []row, isTable bool) error {
 		}
 	}
 	if isOfBets(r.game) {
+		r.applyFormats(rows, func(int) bool { return true }, -1)
 		r.Entrants, r.Description = r.betsIn(rows), "a bet on each row"
 		r.bindSource(rows, false)
 		r.noteUnseen(upTo(slices.Max(each(rows, func(w row) int { return len(w.cells) }))))
@@ -132,6 +133,7 @@ func (r *reading) read(rows []row, isTable bool) error {
 		return err
 	}
 	r.Columns, r.Description = c.titles, c.describe()
+	r.applyFormats(c.body, func(i int) bool { return slices.Contains(c.names, i) }, c.tickets)
 	r.Entrants, err = r.entrantsIn(c)
 	r.bindSource(rows, c.leavesCellsOut())
 	r.noteUnseen(c.where(func(i int) bool { return !c.isFree(i) }))

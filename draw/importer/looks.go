@@ -10,6 +10,7 @@ const (
 	merged
 	computed // from other cells
 	date
+	masked // its format shows nothing of its value
 	unread // a formula with no stored value
 )
 

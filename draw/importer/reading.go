@@ -118,6 +118,7 @@ type reading struct {
 	// former is for checking the plans of the first release that imported. It read cells as they are stored, judged
 	// columns by a sample, and asked less.
 	former    bool
+	disguised map[int]bool // the rows whose name or tickets a format does not show as they count
 	joined    map[int]bool // the rows whose lines could be rows
 	grid                   // of a workbook
 	elsewhere []row        // those of a workbook's other sheets
@@ -137,6 +138,9 @@ func (r *reading) leave(w row, kind, why string) bool {
 func (r *reading) drops(w row) bool {
 	if r.drop[w.number] {
 		return !r.leave(w, "dropped", "you left it out")
+	}
+	if r.disguised[w.number] && !r.former {
+		return !r.admits(w, "hidden", "a format disguises it", "it counts as it is stored")
 	}
 	return r.hiddenRows[w.number] && !r.admits(w, "hidden", "the workbook hides it", "it counts")
 }

@@ -15,6 +15,7 @@ type grid struct {
 	tab
 	shown, stored             []row
 	looks                     looks
+	codes                     map[[2]int]string // how some numbers are shown, which only a name takes on
 	hiddenRows, hiddenColumns map[int]bool
 }
 
@@ -32,6 +33,7 @@ type cell struct {
 	number, column int // its row is 0 if it does not say
 	shown, stored  string
 	look           look
+	code           string
 	inline         []byte
 	formula        *string
 }
@@ -62,6 +64,7 @@ func (e element) isHidden(size string) bool {
 
 func (b *book) readGrid(t tab) (grid, error) {
 	g := gridReader{book: b, grid: grid{tab: t, looks: looks{}, hiddenRows: map[int]bool{}, hiddenColumns: map[int]bool{}}}
+	g.codes = map[[2]int]string{}
 	lastHidden := 0
 	err := b.walk(t.part, func(e element) error {
 		switch {
@@ -102,7 +105,7 @@ func (g *gridReader) endCell(e element) error {
 	if c.column == 0 || c.column > sheetColumns || !g.fill(&c, e) {
 		return errWorkbook
 	}
-	g.bytes += max(len(c.shown), len(c.stored))
+	g.bytes += max(len(c.shown), len(c.stored), len(c.code))
 	if g.bytes > maxUnpacked {
 		return errUnpacked
 	} else if len(g.row) == sheetColumns {
@@ -135,9 +138,14 @@ func (b *book) fill(c *cell, e element) (isSound bool) {
 		c.shown = strings.Replace(midnight.ReplaceAllString(value, ""), "T", " ", 1)
 	case kind == "" || kind == "n":
 		c.shown = s.show(value, b.from1904)
+		c.code = s.code(c.shown)
 	}
+	isMasked := s.masksNumber
 	if kind == "s" || kind == "str" || kind == "inlineStr" {
-		c.look &^= date
+		c.look, isMasked = c.look&^date, s.masksText
+	}
+	if isMasked {
+		c.look |= masked
 	}
 	if c.formula == nil {
 		return isSound
@@ -176,6 +184,9 @@ func (g *gridReader) endRow(e element) error {
 			return errWorkbook
 		} else if c.look != 0 {
 			g.looks[[2]int{number, i}] = c.look
+		}
+		if c.code != "" {
+			g.codes[[2]int{number, c.column - 1}] = c.code
 		}
 		shown[c.column-1], stored[c.column-1] = c.shown, c.stored
 	}

@@ -56,6 +56,33 @@ func (r *reading) lacksValue(w row, columns []int) bool {
 		!r.admits(w, "formula", hasNoValue, "")
 }
 
+// applyFormats gives each name its code. A row counts as hidden if a format disguises its name or its tickets.
+func (r *reading) applyFormats(rows []row, isName func(column int) bool, tickets int) {
+	if len(r.codes)+len(r.looks) == 0 {
+		return
+	}
+	for at, w := range rows {
+		cells := slices.Clone(w.cells)
+		for i, cell := range w.cells {
+			code := r.codes[[2]int{w.number, i}]
+			isDisguised := r.looks.has(w, i, masked) && (isName(i) || i == tickets)
+			switch {
+			case code == "":
+			case i == tickets:
+				digits := string(filter([]rune(code), isDigit))
+				isDisguised = isDisguised || numberIn(digits, "") != numberIn(cell, ".")
+			case isName(i) && r.former:
+				isDisguised = true
+			case isName(i):
+				cells[i], rows[at].cells = code, cells
+			}
+			if isDisguised {
+				r.disguised[w.number] = true
+			}
+		}
+	}
+}
+
 // noteUnseen records what counts though a spreadsheet does not show it, and the other way round.
 func (r *reading) noteUnseen(used []int) {
 	if r.isHidden {
@@ -66,7 +93,7 @@ func (r *reading) noteUnseen(used []int) {
 			r.Hidden = append(r.Hidden, fmt.Sprint("column ", i+1))
 		}
 	}
-	if len(r.hiddenRows) == 0 && !r.former {
+	if len(r.hiddenRows)+len(r.disguised) == 0 && !r.former {
 		return
 	}
 	isOut := map[int]bool{}
@@ -76,7 +103,7 @@ func (r *reading) noteUnseen(used []int) {
 	for _, w := range r.shown {
 		if r.former && !hasRow(r.stored, w.number) {
 			r.leave(w, "formula", "it has no stored value")
-		} else if r.hiddenRows[w.number] && !isOut[w.number] {
+		} else if (r.hiddenRows[w.number] || r.disguised[w.number]) && !isOut[w.number] {
 			r.Hidden = append(r.Hidden, fmt.Sprint("row ", w.number))
 		}
 	}

@@ -75,7 +75,7 @@ describe("a closing time", { timeout: 300_000, concurrency: 4 }, () => {
     await page.fill("#title", "Late");
     await page.click("#register");
     const closes = closingTime(await page.inputValue(".mine [id^=id-]"));
-    await client.wait(client.roundAt(+closes + 5000));
+    await client.wait(client.roundAt(+closes + 12_000)); // which is two lookaheads
     mirror.swallow = undefined;
     await page.reload();
     await sees(page, ".mine .warn", "Registered, but after its closing time");

@@ -7,6 +7,9 @@ export interface Style {
   /** A code such as "A-"000 has the text around its places for digits, of which the last so many show a zero. */
   readonly around?: readonly string[];
   readonly zeros?: number;
+  /** A format such as ;;; shows nothing of a number, or of a text. */
+  readonly masksNumber?: boolean;
+  readonly masksText?: boolean;
 }
 
 const MAX_FORMAT = 255;
@@ -15,11 +18,20 @@ export const BUILT_IN_DATE = /^(1[4-9]|2[0-27-9]|3[0-6]|4[5-7]|5[0-8]|7[1-9]|8[0
 const QUANTITY = /^([.,%/@Ee]$|\[[<>=])/;
 
 export function styleOf(format: string): Style {
-  if (format.length > 4 * MAX_FORMAT) return { look: 0 };
+  if (format.length > 4 * MAX_FORMAT) return { look: 0, masksNumber: true, masksText: true };
+  if (!format) return { look: 0 };
+  const sections: string[][] = [[]]; // for positive numbers, negative ones, zero and text
+  for (const token of format.match(/"[^"]*"|\[[^\]]*\]|[\\_*].|general|./giu) ?? []) {
+    if (token === ";") sections.push([]);
+    else sections.at(-1)!.push(token);
+  }
+  return { ...styleOfNumbers(sections[0]), masksText: sections.length > 3 && !sections[3].includes("@") };
+}
+
+function styleOfNumbers(tokens: string[]): Style {
   const around = [""];
   let [zeros, isCode] = [0, true];
-  for (const token of format.match(/"[^"]*"|\[[^\]]*\]|[\\_*].|general|./giu) ?? []) {
-    if (token === ";") break; // the rest is for negative numbers
+  for (const token of tokens) {
     if (/^([dmyhs]|\[[hms]+\])$/i.test(token)) return { look: DATE };
     if (QUANTITY.test(token)) isCode = false;
     else if (/^([0#?]|general)$/i.test(token)) {
@@ -29,7 +41,7 @@ export function styleOf(format: string): Style {
     else if (!"[_*".includes(token[0])) around[around.length - 1] += token.replace(/^\\/, "");
   }
   const isPlain = !isCode || around.length === 1 || (zeros <= 1 && around.join("") === "");
-  return isPlain ? { look: 0 } : { look: 0, around, zeros };
+  return isPlain ? { look: 0, masksNumber: around.length === 1 && !tokens.includes("@") } : { look: 0, around, zeros };
 }
 
 /** The first is in the year 9992, and the other two are the numbers of 1 January 1970. */
@@ -42,17 +54,19 @@ function dateOf(days: number, from1904: boolean): string {
   return time === "00:00:00" ? day : `${day} ${time}`;
 }
 
-/** Gives a date as 2031-01-31, a code with its zeros and letters, and any other number to a spreadsheet's 15 digits. */
-export function show({ look, around, zeros = 0 }: Style, stored: string, from1904: boolean): string {
-  let text = stored;
-  if (look & DATE || !/^\d+$/.test(stored)) {
-    const [value, size] = [Number(stored), Math.abs(Number(stored))];
-    const isNumber = /^-?(\d+(\.\d*)?|\.\d+)([eE][-+]?\d+)?$/.test(stored);
-    if (!isNumber || size >= 1e20 || (size > 0 && size < 1e-6)) return stored;
-    if (look & DATE && value >= 0 && value < LAST_DAY) return dateOf(value, from1904);
-    text = String(Number(value.toPrecision(15)));
-  }
-  if (!around || !/^\d+$/.test(text)) return text;
+/** Gives a date as 2031-01-31, and any other number to a spreadsheet's 15 digits. */
+export function show({ look }: Style, stored: string, from1904: boolean): string {
+  if (!(look & DATE) && /^\d+$/.test(stored)) return stored;
+  const [value, size] = [Number(stored), Math.abs(Number(stored))];
+  const isNumber = /^-?(\d+(\.\d*)?|\.\d+)([eE][-+]?\d+)?$/.test(stored);
+  if (!isNumber || size >= 1e20 || (size > 0 && size < 1e-6)) return stored;
+  if (look & DATE && value >= 0 && value < LAST_DAY) return dateOf(value, from1904);
+  return String(Number(value.toPrecision(15)));
+}
+
+/** Gives a whole number its zeros and letters, and nothing if it has none. */
+export function codeOf({ around, zeros = 0 }: Style, text: string): string {
+  if (!around || !/^\d+$/.test(text)) return "";
   const [digits, places] = [text.padStart(zeros, "0"), around.length - 1];
   const end = (place: number) => (place < 0 ? 0 : Math.max(0, digits.length - (places - 1 - place)));
   return tidy(around.map((before, i) => before + digits.slice(end(i - 1), end(i))).join(""));

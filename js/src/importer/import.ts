@@ -18,7 +18,7 @@ import {
 } from "./reading.js";
 import { sourceHash } from "./source.js";
 import { MAX_BYTES, readText, textIn } from "./table.js";
-import { isWorkbook, noteUnseen, readSheet } from "./workbook.js";
+import { applyFormats, isWorkbook, noteUnseen, readSheet } from "./workbook.js";
 
 export interface Imported {
   /** Every open question. While there is one there is no `file`, and the rest is only supposed. */
@@ -95,7 +95,9 @@ export function importBy(former: boolean, source: Source, answers: Answers, game
     for (const number of missing) check(numbers.has(number), `row ${number} is empty, or past the end`);
   }
   const columns = rows && !isBets ? columnsOf(rows, isTable, r) : undefined;
-  const entrants = columns ? entrantsIn(columns, r) : betsIn(rows ?? [], r);
+  const entrants = columns
+    ? entrantsIn({ ...columns, body: applyFormats(columns.body, r, columns.names, columns.tickets) }, r)
+    : betsIn(applyFormats(rows ?? [], r), r);
   const isSettled = r.doubts.length === 0;
   check(!isSettled || entrants.length > 0, "the list has no entrants");
   const isUsed = (i: number) =>

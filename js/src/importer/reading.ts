@@ -91,6 +91,8 @@ export class Reading {
   looks = new Looks();
   /** The rows whose lines could be rows. */
   readonly joined = new Set<number>();
+  /** The rows whose name or tickets a format does not show as they count. */
+  readonly disguised = new Set<number>();
   /** The rows of a workbook's other sheets. */
   elsewhere: Row[] = [];
   readonly #keep: Set<number>;
@@ -129,6 +131,8 @@ export class Reading {
   /** Leaves the row out if the organiser has said so, or cannot see it and has yet to say. */
   drops(row: Row): boolean {
     if (this.#drop.has(row.number)) return !this.leave(row, "dropped", "you left it out");
+    if (this.disguised.has(row.number) && !this.former)
+      return !this.admits(row, "hidden", "a format disguises it", "it counts as it is stored");
     return this.looks.hiddenRows.has(row.number) && !this.admits(row, "hidden", "the workbook hides it", "it counts");
   }
 

@@ -1,8 +1,8 @@
 // The cells of one sheet. Whatever cannot be read is an error, and never an empty cell.
 import { check } from "../errors.js";
 import { tidy } from "./cells.js";
-import { show } from "./formats.js";
-import { COMPUTED, DATE, Looks, MERGED, UNREAD } from "./looks.js";
+import { codeOf, show } from "./formats.js";
+import { COMPUTED, DATE, Looks, MASKED, MERGED, UNREAD } from "./looks.js";
 import { type Book, type Element, itemAt, MAX_UNPACKED, type Tab, TOO_MUCH, unescaped, UNSOUND } from "./parts.js";
 import type { Row } from "./reading.js";
 import { addRow, MAX_CELLS, MAX_COLUMNS, TOO_MANY_CELLS } from "./table.js";
@@ -14,6 +14,8 @@ export interface Grid extends Tab {
   readonly shown: Row[];
   readonly stored: Row[];
   readonly looks: Looks;
+  /** How some numbers are shown, by their row and then their column. Only a name takes that on. */
+  readonly codes: Map<number, Map<number, string>>;
 }
 
 /** What is inside a cell's tag. */
@@ -26,6 +28,7 @@ interface Contents {
 interface Cell {
   shown: string;
   stored: string;
+  code: string;
   look: number;
 }
 
@@ -42,7 +45,7 @@ const isHidden = (e: Element, size: string) => e.is("hidden") || /^0($|\.)/.test
 
 function cellOf(book: Book, e: Element, { value: written = "", inline = "", formula }: Contents): Cell {
   const [style, kind, value] = [itemAt(book.styles, e.get("s")) ?? { look: 0 }, e.get("t"), tidy(written)];
-  const cell = { stored: value, shown: value, look: style.look };
+  const cell = { stored: value, shown: value, code: "", look: style.look };
   if (kind === "inlineStr" && inline) cell.shown = cell.stored = tidy(unescaped(inline));
   else if (!value) cell.shown = tidy(unescaped(inline));
   else if (kind === "s") {
@@ -52,8 +55,13 @@ function cellOf(book: Book, e: Element, { value: written = "", inline = "", form
   } else if (kind === "str") cell.shown = tidy(unescaped(value));
   else if (kind === "b") cell.shown = value === "1" || value === "true" ? "TRUE" : "FALSE";
   else if (kind === "d") cell.shown = value.replace(/[T ]00:00:00(\.0+)?Z?$/, "").replace("T", " ");
-  else if (kind === "" || kind === "n") cell.shown = show(style, value, book.from1904);
-  if (["s", "str", "inlineStr"].includes(kind)) cell.look &= ~DATE;
+  else if (kind === "" || kind === "n") {
+    cell.shown = show(style, value, book.from1904);
+    cell.code = codeOf(style, cell.shown);
+  }
+  const isText = ["s", "str", "inlineStr"].includes(kind);
+  if (isText) cell.look &= ~DATE;
+  if (isText ? style.masksText : style.masksNumber) cell.look |= MASKED;
   if (formula === undefined) return cell;
   if (/^$|[A-Z]\$?\d|:/.test(formula)) cell.look |= COMPUTED; // a formula that is shared with another cell is empty
   // A writer that cannot calculate stores nothing, or 0. A formula that gives an empty text says that it is text.
@@ -63,7 +71,7 @@ function cellOf(book: Book, e: Element, { value: written = "", inline = "", form
 }
 
 export function readGrid(book: Book, tab: Tab): Grid {
-  const grid: Grid = { ...tab, shown: [], stored: [], looks: new Looks() };
+  const grid: Grid = { ...tab, shown: [], stored: [], looks: new Looks(), codes: new Map() };
   let [number, column, widest, lastHidden] = [0, 0, 0, 0];
   let [row, next] = [[] as { cell: Cell; said: number; column: number }[], {} as Contents];
 
@@ -72,7 +80,7 @@ export function readGrid(book: Book, tab: Tab): Grid {
     check(place > 0 && place <= SHEET_COLUMNS && row.length < SHEET_COLUMNS, UNSOUND);
     const cell = cellOf(book, e, next);
     [column, next] = [place, {}];
-    book.size += Math.max(cell.shown.length, cell.stored.length);
+    book.size += Math.max(cell.shown.length, cell.stored.length, cell.code.length);
     check(book.size <= MAX_UNPACKED, TOO_MUCH);
     if (cell.shown || cell.stored) row.push({ cell, said, column });
   }
@@ -87,6 +95,7 @@ export function readGrid(book: Book, tab: Tab): Grid {
     const [shown, stored] = [0, 1].map(() => new Array<string>(width).fill(""));
     for (const { cell, said, column } of cells) {
       check(!shown[column - 1] && (said === 0 || said === number), UNSOUND);
+      if (cell.code) grid.codes.set(number, (grid.codes.get(number) ?? new Map()).set(column - 1, cell.code));
       grid.looks.add(number, column - 1, cell.look);
       [shown[column - 1], stored[column - 1]] = [cell.shown, cell.stored];
     }

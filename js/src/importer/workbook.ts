@@ -1,7 +1,8 @@
 // From an .xlsx file to the rows of one sheet.
 import { check } from "../errors.js";
 import { quote } from "../json.js";
-import { WHICH_IS_HIDDEN } from "./looks.js";
+import { numberIn } from "./cells.js";
+import { MASKED, WHICH_IS_HIDDEN } from "./looks.js";
 import { Book } from "./parts.js";
 import type { Reading, Row } from "./reading.js";
 import { type Grid, readGrid } from "./sheet.js";
@@ -30,6 +31,20 @@ export function readSheet(bytes: Uint8Array, r: Reading): Row[] | undefined {
   return rowsOf(grid);
 }
 
+/** Gives each name its code. A row counts as hidden if a format disguises its name or its tickets. */
+export function applyFormats(rows: Row[], r: Reading, names?: number[], tickets = -1): Row[] {
+  const { grid } = r;
+  if (!grid) return rows;
+  const shown = (row: Row, cell: string, i: number) => {
+    const [code, isName] = [grid.codes.get(row.number)?.get(i), names?.includes(i) ?? true];
+    if (!isName && i !== tickets) return cell;
+    const differs = code && (isName ? r.former : numberIn(code.replace(/\D/g, "")) !== numberIn(cell, "."));
+    if (differs || grid.looks.has(row, i, MASKED)) r.disguised.add(row.number);
+    return (isName && !r.former && code) || cell;
+  };
+  return rows.map((row) => ({ ...row, cells: row.cells.map((cell, i) => shown(row, cell, i)) }));
+}
+
 /** Says what counts though a spreadsheet does not show it, and records the rows of which the opposite holds. */
 export function noteUnseen(r: Reading, isUsed: (column: number) => boolean): string[] {
   if (!r.grid) return [];
@@ -42,6 +57,9 @@ export function noteUnseen(r: Reading, isUsed: (column: number) => boolean): str
   return [
     ...(isHidden ? ["the whole sheet"] : []),
     ...[...looks.hiddenColumns].filter(isUsed).map((i) => `column ${i + 1}`),
-    ...[...looks.hiddenRows].filter((number) => !out.has(number)).map((number) => `row ${number}`),
+    ...[...new Set([...looks.hiddenRows, ...r.disguised])]
+      .sort((a, b) => a - b)
+      .filter((number) => !out.has(number))
+      .map((number) => `row ${number}`),
   ];
 }
