@@ -619,12 +619,17 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PU13](bugs/PU13-raffles-share-a-winner.md) | Example raffles that closed together drew the same ticket | fixed | a tester |
 | [PU14](bugs/PU14-handover-over-the-gas-cap.md) | At 600 members, a handover may not fit in a transaction | open | a tester |
 | [XS3](bugs/XS3-forged-epoch-locks-the-stakes.md) | A forged epoch locked a raffle's stakes up | fixed | a tester |
+| [XS1](bugs/XS1-replayed-renewal.md) | A renewal that was carried out again made a member erase its keys | fixed | a tester |
+| [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
+| [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed in part | a tester |
+| [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.
 
 - [The summary, with every target and miss](results/earlier.md), and [what the folder holds](results/README.md)
 - [Open bugs that no test shows yet](open-without-a-test.md)
+- [Checking the tests that the fixes changed](checking-the-fixes-tests.md)
 - [What the fixes of the bugs cost](what-the-fixes-cost.md)
 - [100,000 rounds against colluders](results/bias.md), and [the plan for 39 of 120](bias-side-by-side.md)
 - [What the promise check and the outside checker found](results/promises.md)

@@ -1,13 +1,20 @@
 package fetch
 
-import "time"
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/upstream"
+)
 
 // serversWait is how long a member that could vote lets its other servers hold that up, once one has answered.
 // They are not trusted, and all operators may have named the same one, so it must end.
 const serversWait = 20 * time.Second
 
-// Behind reports whether a member's servers have shown that a height is decided, or may yet. Until one of them
-// has answered, it is true. Call it once the member hears its peers, since its network may be down until then.
+// Behind reports whether a member's servers have shown that a height is decided, or may yet. It is true until one
+// that has caught up has answered, or all have. Call it once the member hears its peers,
+// since its network may be down until then.
 //
 // If a quorum's disks are all restored by accident, no member is left to tell them so. They would
 // decide old heights again in less time than it takes to fetch the newest block from a mirror.
@@ -15,13 +22,21 @@ func (f *Fetcher) Behind(height uint64) bool {
 	if len(f.Servers) == 0 {
 		return false
 	}
-	heard := int(f.copied.Load()) // read first, so that the height includes what they have shown
-	if heard == 0 || f.waitBegan.Load() == nil {
+	level := int(f.copied.Load()) // read first, so that the height includes what they have shown
+	heard := level + int(f.lagging.Load())
+	if (level == 0 && heard < len(f.Servers)) || f.waitBegan.Load() == nil {
 		f.waitBegan.Store(new(time.Now()))
 	}
 	known := f.knownHeight()
 	// The newest height may need this member's vote after all, if only colluders hold its block.
 	return height < known || (f.awaitsServers() && (height == known || heard < len(f.Servers)))
+}
+
+// hasCaughtUp reports whether a server claims to hold the newest round, or to know that there is none yet.
+func (f *Fetcher) hasCaughtUp(ctx context.Context, s *upstream.Server) bool {
+	_, _, err := s.NewestHeld(ctx, f.Chain)
+	refusal, refused := errors.AsType[*upstream.Refusal](err)
+	return err == nil || (refused && refusal.NotYet)
 }
 
 // HoldsUp reports whether the servers are why a member that has heard its peers does not vote yet.

@@ -93,3 +93,18 @@ func TestNoFailureOfItsServersLetsAMemberVote(t *testing.T) {
 		server.Close()
 	}
 }
+
+// A mirror that has just started on an empty disk answers, and knows that it may lack what it has served.
+func TestAServerThatIsCatchingUpEndsNoWaitForTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := withSilentServer(t)
+		f.lagging.Add(1)
+		f.Behind(1)
+		if time.Sleep(time.Hour); !f.Behind(1) {
+			t.Error("it votes on the word of a server that is catching up")
+		}
+		if f.lagging.Add(1); f.Behind(1) {
+			t.Error("it waits, though every server has answered")
+		}
+	})
+}

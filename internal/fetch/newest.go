@@ -20,7 +20,13 @@ func (f *Fetcher) CopyLineage(ctx context.Context, s *upstream.Server) error {
 }
 
 func (f *Fetcher) admit(ctx context.Context, s *upstream.Server) func(*spec.Lineage) error {
-	return func(l *spec.Lineage) error { return f.Hearings.Admit(ctx, s.URL, l.Handovers) }
+	charge := f.Hearings.rereads.open(s.URL, f.Chain)
+	return func(l *spec.Lineage) error {
+		if err := f.Hearings.Admit(ctx, s.URL, l.Handovers); err != nil {
+			return err
+		}
+		return charge(l.Handovers)
+	}
 }
 
 // Following is [upstream.Following], and stores the lineage that it fetches.
@@ -131,12 +137,9 @@ func (f *Fetcher) knownHeight() (height uint64) {
 }
 
 // Follow is [Fetcher.Run], and also copies each server's newest state once.
+// A member copies it again until the server has caught up.
 func (f *Fetcher) Follow(ctx context.Context) error {
-	return f.follow(ctx, func(_ *upstream.Server, err error) {
-		if err == nil {
-			f.copied.Add(1)
-		}
-	})
+	return f.follow(ctx, func(*upstream.Server, error) {})
 }
 
 // follow tells observe how each try to copy a server's newest state has ended.
@@ -146,7 +149,9 @@ func (f *Fetcher) follow(ctx context.Context, observe func(*upstream.Server, err
 	for _, s := range f.Servers {
 		group.Go(func() error {
 			backoff := delay.Backoff{Min: upstream.MinPause, Max: outageWait}
+			var lags int32
 			for {
+				level := f.Member == nil || f.hasCaughtUp(ctx, s)
 				err := f.CopyNewest(ctx, s)
 				if errors.As(err, new(history.StoreError)) {
 					return err
@@ -154,7 +159,15 @@ func (f *Fetcher) follow(ctx context.Context, observe func(*upstream.Server, err
 					f.Failed(s, err)
 				}
 				observe(s, err)
-				if err == nil || !delay.Sleep(ctx, f.retryAfter(backoff.Next())) {
+				if err == nil && level {
+					f.lagging.Add(-lags)
+					f.copied.Add(1)
+					return nil
+				} else if err == nil {
+					f.lagging.Add(1 - lags)
+					lags = 1
+				}
+				if !delay.Sleep(ctx, f.retryAfter(backoff.Next())) {
 					return nil
 				}
 			}

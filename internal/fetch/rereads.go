@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/spec"
@@ -16,8 +17,11 @@ const (
 
 var errReread = errors.New("its lineage was read from the start too recently")
 
-// rereads holds when each source's rest ends. It needs the lock of its [Hearings].
-type rereads struct{ restsUntil map[string]time.Time }
+// rereads holds when each source's rest ends.
+type rereads struct {
+	mu         sync.Mutex
+	restsUntil map[string]time.Time
+}
 
 // open returns what charges the pages of one request, and ends that request if its source had not rested.
 // Only a page that ends before the newest handover is charged, so no rest holds back a source that is up to date.
@@ -31,6 +35,8 @@ func (r *rereads) open(source string, c *spec.Chain) func(page []*spec.Handover)
 		if pages == 1 { // it has come already, and may be all that a source has which is behind
 			return nil
 		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		until := r.restsUntil[source]
 		if now := time.Now(); !now.Before(until) {
 			until = now

@@ -1,15 +1,18 @@
 package fetch_test
 
 import (
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
@@ -44,6 +47,39 @@ func TestAnUpstreamCannotMakeHearingsReadTheLineageAgainAndAgain(t *testing.T) {
 		// A hearing that lacks confirmations may ask twice.
 		if pages.Load() == 0 || pages.Load() > handovers+4*hearings || sent.Load() > hearings*2*spec.MaxLineageSize {
 			t.Errorf("an upstream that %s had it read %d pages of %d KB in all", name, pages.Load(), sent.Load()>>10)
+		}
+	}
+}
+
+func TestCopiesOfALineageAreBoundedOutsideHearingsToo(t *testing.T) {
+	const handovers, copies = 18, 5
+	n := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	for i := range uint64(handovers) {
+		n.Change(2+i, spec.Changes{Renewals: n.Renew(2+i, int(i%6))})
+	}
+	for spaces, most := range map[int]int64{0: handovers + 3*copies, 1 << 20: copies} {
+		var pages atomic.Int64
+		liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			page := &spec.Lineage{Total: 1}
+			if from, _ := strconv.ParseUint(r.FormValue("from"), 10, 64); from < handovers {
+				page = &spec.Lineage{Total: handovers - 1, Handovers: n.Handovers(from)[:1]}
+			}
+			pages.Add(1)
+			fmt.Fprint(w, string(page.JSON()), strings.Repeat(" ", spaces))
+		}))
+		defer liar.Close()
+		chain, log, server := n.AtGenesis(), slog.New(slog.DiscardHandler), chaintest.Must(upstream.New(liar.URL))
+		held := chaintest.Must(store.OpenMember(t.TempDir(), t.TempDir(), chain, log))
+		defer held.Close()
+		chaintest.Must(0, held.PutHandovers(n.Handovers(1)...))
+		hearings := fetch.NewHearings(fetch.Verifier{Chain: chain, Keeper: held, Log: log})
+		defer hearings.Close()
+		f := fetch.New(fetch.Config{Chain: chain, Store: held, Hearings: hearings, Servers: []*upstream.Server{server}, Log: log})
+		for range copies {
+			_ = f.CopyLineage(t.Context(), server) // only its cost matters
+		}
+		if pages.Load() == 0 || pages.Load() > most {
+			t.Errorf("with %d spaces after each, it read %d pages", spaces, pages.Load())
 		}
 	}
 }

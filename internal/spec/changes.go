@@ -23,22 +23,23 @@ func (c *Committee) Next(height uint64, ch Changes) (*Committee, error) {
 	return c.apply(height, ch)
 }
 
-// CheckOrdered fails unless the operators of the committee before have signed the changes that made this one.
-// Retired node keys can certify any change, but cannot order one. It applies none of the other
-// rules of [Committee.Next], so that a release which makes those stricter still takes all true history.
+// CheckOrdered fails unless operators have signed the changes that made this committee, for that place in this chain.
+// Retired node keys can certify any change, but cannot order one. It applies none of the rules of [Committee.Next]
+// about the committee that results, so that a release which makes those stricter still takes all true history.
 func (c *Committee) CheckOrdered() error {
 	if !c.Detailed() {
 		return malformed("handover", "a server needs its changes too")
 	}
+	height := c.HeightOf(c.Since) - 1
 	for _, r := range c.changes.Renewals {
-		if !c.previous.isSignedBySeat(r) {
-			return invalid("renewal of "+r.Member.Name, "it is not signed by the seat's operator key")
+		if err := c.previous.checkRenewalTerms(height, r); err != nil {
+			return err
 		}
 	}
-	if c.changes.Motion == nil {
-		return nil
+	if m := c.changes.Motion; m != nil {
+		return cmp.Or(c.previous.checkMotionPlace(height, m), c.previous.checkApprovals(m))
 	}
-	return c.previous.checkApprovals(c.changes.Motion)
+	return nil
 }
 
 // CheckRenewal fails unless this committee's block at a height could hold the renewal.
@@ -174,23 +175,17 @@ func (c *Committee) checkRenewalTerms(height uint64, r Renewal) error {
 		return refuse("its version %v is not above the seat's, %v", m.Version, seat.Version)
 	case m.SameNodeKeys(seat) && bytes.Equal(m.OperatorKey, seat.OperatorKey):
 		return refuse("it changes no key")
-	case !c.isSignedBySeat(r):
+	case !ed25519.Verify(ed25519.PublicKey(seat.OperatorKey), r.signed(c.followedBy(&r)), r.Signature):
 		return refuse("it is not signed by the seat's operator key, or the seat has changed since it was planned")
 	}
 	return nil
-}
-
-func (c *Committee) isSignedBySeat(r Renewal) bool {
-	member, seated := c.Find(r.Member.Name)
-	return seated &&
-		ed25519.Verify(ed25519.PublicKey(c.Members[member].OperatorKey), r.signed(c.followedBy(&r)), r.Signature)
 }
 
 func (m *Motion) refuse(format string, args ...any) error {
 	return invalid(fmt.Sprintf("motion %d", m.Number), fmt.Sprintf(format, args...))
 }
 
-func (c *Committee) checkMotionTerms(height uint64, m *Motion) error {
+func (c *Committee) checkMotionPlace(height uint64, m *Motion) error {
 	switch {
 	case m.misshapen():
 		return malformed("motion", wrongLength)
@@ -200,6 +195,15 @@ func (c *Committee) checkMotionTerms(height uint64, m *Motion) error {
 		return m.refuse("the next motion is number %d", c.Motions+1)
 	case m.LastRound <= c.RoundsThrough(height-1):
 		return m.refuse("it expired with round %d", m.LastRound)
+	}
+	return nil
+}
+
+func (c *Committee) checkMotionTerms(height uint64, m *Motion) error {
+	if err := c.checkMotionPlace(height, m); err != nil {
+		return err
+	}
+	switch {
 	case len(m.Remove) == 0 && len(m.Add) == 0 && m.LookaheadMS == 0 && m.TimeoutMS == 0:
 		return m.refuse("it changes nothing")
 	case m.LookaheadMS != 0 && m.LookaheadMS <= c.blockMS():

@@ -77,3 +77,29 @@ func TestProofsAreCheckedAgainIfTheyDiffer(t *testing.T) {
 		}
 	}
 }
+
+// Every change in the lineage is public, with its true signatures.
+func TestAChangeIsOrderedOnlyForItsOwnPlace(t *testing.T) {
+	for name, replay := range map[string]func(n *chaintest.Network){
+		"a renewal that a later one has overtaken": func(n *chaintest.Network) {
+			first := spec.Changes{Renewals: n.Renew(2, 6)}
+			n.Change(2, first)
+			n.Change(3, spec.Changes{Renewals: n.Renew(3, 6)})
+			n.ChangeToKeysOf(4, first, n.Committee(1))
+		},
+		"a motion that was carried out": func(n *chaintest.Network) {
+			removal := spec.Changes{Motion: n.Move([]string{"member-006"}, nil)}
+			n.Change(2, removal)
+			n.Change(3, spec.Changes{Motion: n.Move(nil, []string{"member-006"})})
+			n.ChangeToKeysOf(4, removal, n.Committee(1))
+		},
+	} {
+		n := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+		replay(n)
+		for _, c := range n.Committees()[1:] {
+			if err := c.CheckOrdered(); errors.Is(err, spec.ErrInvalid) != (c == n.Newest()) {
+				t.Errorf("%s: committee %d gives %v", name, c.Number, err)
+			}
+		}
+	}
+}

@@ -11,11 +11,17 @@ import (
 // Lineage passes the server's handovers, with their changes, to keep, which checks them and extends c.
 // It asks for the newest known one again, which shows whether the server agrees with all before.
 func (s *Server) Lineage(ctx context.Context, c *spec.Chain, keep func(*spec.Lineage) error) error {
+	var size int
 	return spec.ReadLineage(max(1, c.Newest().Number), func(from uint64) ([]byte, error) {
-		return s.get(ctx, pathOn(c, "lineage?from=%d&changes=true", from), 0, spec.MaxLineageSize)
+		page, err := s.get(ctx, pathOn(c, "lineage?from=%d&changes=true", from), 0, spec.MaxLineageSize)
+		size = len(page)
+		return page, err
 	}, func(l *spec.Lineage) error {
 		if l.Pins != nil { // which were not asked for
 			return ErrExport
+		}
+		if size > 2*len(l.JSON())+1<<10 {
+			return fmt.Errorf("%w lineage: it is padded", spec.ErrMalformed)
 		}
 		for _, h := range l.Handovers {
 			if h.Changes == nil {

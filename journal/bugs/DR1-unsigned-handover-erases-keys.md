@@ -14,7 +14,7 @@ It must be every one, or thieves would first swap the operator keys by an unsign
 | --- | --- |
 | `spec.Committee.Next`, as the review's trial had it | It applies every rule, so a later and stricter rule would refuse true history. It also checks the new keys' proofs, with pairings. |
 | Check only before erasing | The member would still store and serve the forged lineage. |
-| **Check the signatures alone, as a handover is fetched** | It was chosen. Those rules are the same in every release. |
+| **Check the signatures alone, as a handover is fetched** | It was chosen. That was too little, as [XS1](XS1-replayed-renewal.md) showed within the hour. |
 
 **Cost.** One Ed25519 check for a renewal, and one for each approval of a motion. Readers of brief handovers gain nothing, since they have no changes to check.
 A handover that an earlier release has stored is not checked again at a start. `audit` checks those.

@@ -18,9 +18,8 @@ func chainLabel(chain spec.Hash) string { return "chain " + chain.String() }
 // label is empty if nothing shows which chain the member's keys are for.
 func (m Member) label(seeds Seeds) string {
 	card := keyfolder.CardIn(m.Dir)
-	_, hasFirstKeys := seeds["."]
 	switch {
-	case m.Chain != nil && (m.hasSeated(seeds) || !hasFirstKeys): // later keys are made from the genesis
+	case m.Chain != nil && m.hasSeated(seeds):
 		return chainLabel(m.Chain.Hash())
 	case !seeds.any(func(seed keyfolder.NodeSeed) bool { return seed.Keys().Owns(&card.Member) }):
 		return ""

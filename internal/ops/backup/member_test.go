@@ -109,3 +109,17 @@ func TestAnUnlabelledBackupOfAnotherChainIsRefused(t *testing.T) {
 		t.Error("another chain's keys would be restored")
 	}
 }
+
+// The machine runs two chains, and the settings that are in force are the other's.
+func TestABackupIsNotLabelledWithAChainOnWhichItsKeysHaveNoSeat(t *testing.T) {
+	n := renewed()
+	lay(t, n, "cp -r disk keys")
+	chaintest.Must(memberOf(chaintest.New(99, 4, spec.Params{})).Write("keys.tar"))
+	shell(t, "mkdir -p later/renewed; mv keys later/renewed/disk; mv later keys")
+	chaintest.Must(memberOf(chaintest.New(99, 4, spec.Params{})).Write("renewed.tar"))
+	for _, file := range []string{"keys.tar", "renewed.tar"} {
+		if _, _, err := (Member{Dir: "new", Chain: n.AtGenesis()}).ReadOwn(file); err != nil {
+			t.Error(err)
+		}
+	}
+}

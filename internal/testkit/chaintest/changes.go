@@ -121,6 +121,11 @@ func (n *Network) Change(height uint64, changes spec.Changes) *spec.Handover {
 // ChangeUnchecked is [Network.Change] by a quorum that takes changes without a look at their
 // signatures. valid must be changes that pass, and that lead to the same certificate keys.
 func (n *Network) ChangeUnchecked(height uint64, changes, valid spec.Changes) *spec.Handover {
+	return n.ChangeToKeysOf(height, changes, Must(n.Newest().Next(height, valid)))
+}
+
+// ChangeToKeysOf is [Network.ChangeUnchecked] for changes that lead to the seats of any committee.
+func (n *Network) ChangeToKeysOf(height uint64, changes spec.Changes, next *spec.Committee) *spec.Handover {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	last := n.FirstEpoch(height+1) - 1
@@ -130,15 +135,21 @@ func (n *Network) ChangeUnchecked(height uint64, changes, valid spec.Changes) *s
 	for uint64(len(n.epochs)) < last {
 		n.decide(nil)
 	}
-	next := Must(n.Newest().Next(height, valid))
-	h := next.NewHandover(spec.Header{}, nil)
-	h.Changes, h.ChangesHash = changes.Bytes(), curve.Hash("changes", changes.Bytes())
+	h := &spec.Handover{Changes: changes.Bytes(), ChangesHash: curve.Hash("changes", changes.Bytes())}
+	for member, m := range n.Newest().Members {
+		if !slices.ContainsFunc(next.Members, m.SameNodeKeys) {
+			h.Removed = append(h.Removed, member)
+		}
+	}
 	var signers []byte
-	for _, m := range next.Members {
+	for member, m := range next.Members {
+		if !slices.ContainsFunc(n.Newest().Members, m.SameNodeKeys) {
+			h.Added = append(h.Added, spec.AddedKey{Member: member, Key: m.CertificateKey})
+		}
 		signers = append(signers, m.CertificateKey...)
 	}
 	before, all := n.Newest().ID(), curve.Hash("certificate-keys", signers)
-	since := binary.BigEndian.AppendUint64(nil, next.Since)
+	since := binary.BigEndian.AppendUint64(nil, last+1)
 	id := spec.Hash(curve.Hash("committee", before[:], since, all[:], h.ChangesHash[:]))
 	n.decide(&id)
 	h.Header, h.Certificate = n.epochs[last].Header, n.epochs[last].Certificate

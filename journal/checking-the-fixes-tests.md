@@ -1,0 +1,30 @@
+# Checking the tests that the fixes changed
+
+A review that wrote none of the changes read the tests, scripts and lab settings that changed from 5dc45173 to cdae5bd8, and skimmed the new ones. It found none that hides a wrong answer. Some allow longer waits.
+
+| change | verdict |
+| --- | --- |
+| The wait in `TestALiarThatIsAskedFirstChangesNothing` | As strict. It has the same conditions and final check. Its honest server now gives the lineage early, and every lie must still be refused. |
+| LS1's wider symptom (5dc45173) | As strict. A lost renewal is the same stall, and a failure of the set-up does not match. |
+| The simulation without `atOneAddress`; S3; mirrors' bad upstreams first again | Stricter. |
+| M1, FO3 and G3 | Tests that passed when harm happened are now expected failures. |
+| Mirrors' tests with a pin or a second honest upstream | They follow [the new rule](pins-and-lists.md), whose argument is sound. They demand less than `a16f3d4` did: one unpinned upstream in two no longer starts a mirror, even one that is on time. |
+| A client's first read, with half of its mirrors failing | **Eased** from 1 s to 3 s, as the price of G3's fix. P37 allows that, but did not at `a16f3d4`. Most old limits are still checked with one confirmation. |
+| A member's wait for `restore-from` | It follows a new rule: a restarted member does not vote while all those mirrors are down. The lab's members have `--risk-old-disks`, so few scenarios play that. |
+| The relay's forged past, with 500 rounds for 380 | The checks are the same. The commit gives no reason, and the old form passed once. |
+| `--risk-fork`, caching, closing times, lists, vectors and the page's rounding | They follow changed rules. The refusal of a resume has its own test. |
+| The lab's 2f + 1 upstreams | They follow the guide. The cases with one honest upstream remain. |
+
+## What was run
+
+About fifty of the mirror's tests passed once under the race detector, on one core of a crowded machine.
+
+Five were also run without their pins. Two passed. In three the mirror never served the round, true or forged.
+
+All else was only read.
+
+## Weak spots in the new tests
+
+- The test of upgrades builds a release that needs modules which `go.mod` has dropped. It would fail offline with a cold cache.
+- `TestNoOneUpstreamEndsASoundMirrorBesideFourHonestOnes` does not check that the thief was heard.
+- The expected failures of KB14 and KB28 play a model, so no fix to the product turns them.
