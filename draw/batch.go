@@ -191,6 +191,19 @@ func (b *Batch) First(count int) *Batch {
 	return first
 }
 
+// FilledFrom returns a batch in which each lost draw is that of another copy, if the other has it.
+// Both must be from [Organiser.ReadBatch], and have one ID.
+func (b *Batch) FilledFrom(other *Batch) *Batch {
+	filled := b.organiser.batchOf(b.head)
+	filled.parts, filled.leaves = slices.Clone(b.parts), slices.Clone(b.leaves)
+	for i := range min(b.Len(), other.Len()) {
+		if filled.leaves[i] == (beacon.Hash{}) {
+			filled.parts[i], filled.leaves[i] = other.parts[i], other.leaves[i]
+		}
+	}
+	return filled
+}
+
 // Registered returns the draws that the claim in a stamp holds, cut. It is nil if the batch lacks any of them.
 func (b *Batch) Registered(stamp *beacon.Stamp) *Batch {
 	signed, err := registry.ParseSigned(slices.Concat(stamp.Claim, make([]byte, len(Signature{}))))

@@ -1,10 +1,12 @@
 package ticket
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -45,10 +47,27 @@ func (f *file) save(position int) error {
 
 // end waits for the last writes, but not for a disk that hangs. No ticket leaves for a draw that it does not count.
 func (f *file) end(wait time.Duration) (saved int, isExact bool) {
+	defer f.mend()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.failure = f.await(f.draws.Len()-1, time.After(wait))
 	return f.saved, f.writing == nil && !f.isLong
+}
+
+// mend writes the saved draws again if the file has been shortened or removed, as by a restore beside the office.
+func (f *file) mend() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.saved == 0 || f.writing != nil {
+		return
+	} else if info, err := os.Stat(f.path); err == nil && info.Size() >= f.size {
+		return
+	}
+	var whole bytes.Buffer
+	f.draws.First(f.saved).Save(&whole, 0)
+	if err := durable.ReplaceShared(f.path, &whole, 0o600); err != nil {
+		slog.Warn("a batch's file has been shortened, and cannot be written again", "why", err)
+	}
 }
 
 func (f *file) await(position int, limit <-chan time.Time) (err error) {
@@ -116,6 +135,8 @@ func (f *file) append(from int, offset int64) (saved int, size int64, _ error) {
 func (f *file) takeBack(size int64) error {
 	if size == 0 {
 		return os.Remove(f.path)
+	} else if info, err := os.Stat(f.path); err != nil || info.Size() < size {
+		return err
 	} else if err := os.Truncate(f.path, size); err != nil {
 		return err
 	}

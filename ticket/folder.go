@@ -133,8 +133,16 @@ func (f *folder) read(id beacon.DrawID) (copies []batchCopy, _ error) {
 		return nil, cmp.Or(err, ErrNotOurs)
 	} else if copies[0].draws == nil {
 		return nil, copies[0].err
+	} else if copies[0].err == nil {
+		return copies, nil
 	}
-	return copies, nil
+	joined := copies[0] // which stays as well, since it may have been registered with its losses
+	for _, other := range copies[1:] {
+		if other.draws != nil {
+			joined.draws = joined.draws.FilledFrom(other.draws)
+		}
+	}
+	return append([]batchCopy{joined}, copies...), nil
 }
 
 // worth puts a longer copy first, and of two as long the sound one.

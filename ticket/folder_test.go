@@ -30,6 +30,7 @@ func TestTheStampDecidesAmongCopiesOfABatch(t *testing.T) {
 		"a short copy beside the whole": {4, "01", "0123", "0123"},
 		"the whole beside a short copy": {4, "0123", "01", "0123"},
 		"the whole beside a damaged":    {4, "0123", "0x23", "0123"},
+		"two copies that make a whole":  {4, "01", "0x23", "0123"},
 		"only a short copy":             {4, "01", "", ""},
 		"lines added after the cut":     {3, "", "01234", "012"},
 		"damage before the claim":       {0, "0x234", "", "0234"},
@@ -77,6 +78,24 @@ func TestTheStampDecidesAmongCopiesOfABatch(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAnOldCopyOverARunningOfficesFileLosesNothing(t *testing.T) {
+	t.Parallel()
+	c, link, _ := live(t, 1)
+	link.losing.Store(true)
+	organiser, dir := draw.NewOrganiser(), t.TempDir()
+	office := must(Open(t.Context(), c, organiser, dir))
+	code := must(office.Submit(dice, nil)).Code
+	must(0, os.Truncate(office.folder.pathOf(waitingDir, code.ID()), 100))
+	link.losing.Store(false)
+	must(office.Result(t.Context(), code, nil))
+	must(0, office.Close())
+	office = must(Open(t.Context(), c, organiser, dir))
+	defer office.Close()
+	if _, err := office.Result(t.Context(), code, nil); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -92,8 +92,13 @@ func Open(ctx context.Context, c *client.Client, organiser *draw.Organiser, dir 
 func (o *Office) Close() error {
 	o.mu.Lock()
 	o.stop(ErrClosed)
+	open := o.open
+	o.open = nil
 	o.mu.Unlock()
 	o.work.Wait()
+	if open != nil {
+		open.file.mend()
+	}
 	return o.folder.lock.Close()
 }
 

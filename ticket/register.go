@@ -174,6 +174,9 @@ var errIncomplete = errors.New("the file lacks draws that its batch was register
 // register lets the stamp decide which of a batch's copies counts, and how much of it.
 func (o *Office) register(b *batch, claim []byte) {
 	stamp, err := o.stampOf(b, claim)
+	if b.file != nil {
+		b.file.mend()
+	}
 	if err != nil {
 		o.settle(b, nil, err)
 		return

@@ -8,6 +8,7 @@ import { answerOf, Organiser } from "tallyglass/draw";
 import * as tickets from "tallyglass/ticket";
 import { codeText } from "../dist/registry/code.js";
 import { Batch } from "../dist/ticket/batch.js";
+import { BatchFile } from "../dist/ticket/file.js";
 import { Folder } from "../dist/ticket/folder.js";
 import { idOf, Parts } from "../dist/ticket/parts.js";
 import { vectors } from "./vectors.js";
@@ -95,6 +96,23 @@ test("a batch's file may be longer than any string", async (t) => {
   }
   t.mock.method(console, "warn", () => {});
   assert.equal((await folder.read(claim))[0].batch.cut(), all.claims.batch);
+});
+
+test("a file that was shortened is written again, and two copies are joined", async (t) => {
+  const folder = new Folder(mkdtempSync(join(tmpdir(), "tallyglass-")), organiser, all.chain);
+  t.after(() => rmSync(folder.dir, { recursive: true }));
+  t.mock.method(console, "warn", () => {});
+  await folder.make();
+  const batch = Batch.read(organiser, all.chain, Buffer.from(all.batch));
+  const file = new BatchFile(batch, folder.path("waiting", batch.claim));
+  const claim = async () => (await folder.read(batch.claim))[0].batch.cut();
+  await file.save();
+  truncateSync(file.path, 600);
+  await file.end(60_000);
+  assert.equal(await claim(), all.claims.batch);
+  truncateSync(file.path, 600);
+  writeFileSync(folder.path("done", batch.claim), all.batch.replace('"count":8', '"count":9'));
+  assert.equal(await claim(), all.claims.batch);
 });
 
 test("a bundle checks receipts with no mirror", () => {

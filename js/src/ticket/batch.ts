@@ -123,6 +123,13 @@ export class Batch {
     return first;
   }
 
+  /** A batch in which each lost draw is that of another copy, if the other has it. */
+  filledFrom(other: Batch): Batch {
+    const filled = new Batch(this.organiser, this.head);
+    filled.#parts = this.#parts.map((part, i) => (part === LOST ? (other.#parts[i] ?? LOST) : part));
+    return filled;
+  }
+
   /** The draws that a claim holds, cut, unless the batch lacks any of them. */
   registered({ count, root }: Claim): Batch | undefined {
     if (count < 1 || count > this.size) return undefined;

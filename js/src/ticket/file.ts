@@ -1,5 +1,5 @@
 // Saving the draws of an open batch.
-import { constants, open, rm, truncate } from "node:fs/promises";
+import { constants, lstat, open, rm, truncate } from "node:fs/promises";
 import { utf8 } from "../bytes.js";
 import { orAbort } from "../client/http.js";
 import type { Batch } from "./batch.js";
@@ -46,33 +46,48 @@ export class BatchFile {
   /** Waits for the last writes, but not for a disk that hangs. No ticket leaves for a draw that it does not count. */
   async end(wait: number): Promise<{ saved: number; isExact: boolean }> {
     await orAbort(this.save(), AbortSignal.timeout(wait)).catch(() => (this.#failure ??= stalled()));
+    await this.mend();
     return { saved: this.#saved, isExact: !this.#failure || (!this.#writing && !this.#isLong) };
+  }
+
+  /** Writes the saved draws again if the file has been shortened or removed, as by a restore beside the office. */
+  async mend(): Promise<void> {
+    const size = this.#writing ? this.#size : await this.#sizeOnDisk();
+    if (size >= this.#size) return;
+    await this.#append(utf8(this.batch.first(this.#saved).lines(0)).subarray(size), size).catch((error) =>
+      console.warn(`a batch's file has been shortened, and cannot be written again: ${error.message}`),
+    );
+  }
+
+  async #sizeOnDisk(): Promise<number> {
+    return (await lstat(this.path).catch(() => ({ size: 0 }))).size;
   }
 
   async #write(): Promise<void> {
     const [count, bytes] = [this.batch.size, utf8(this.batch.lines(this.#saved))];
-    await this.#append(bytes).catch((error) => (this.#failure ??= error));
+    await this.#append(bytes, this.#size).catch((error) => (this.#failure ??= error));
     if (this.#failure) await this.#takeBack().catch(() => (this.#isLong = true));
     else [this.#saved, this.#size] = [count, this.#size + bytes.length];
   }
 
-  async #append(bytes: Uint8Array): Promise<void> {
-    const file = await open(this.path, constants.O_WRONLY | (this.#size === 0 ? constants.O_CREAT : 0), 0o600);
+  async #append(bytes: Uint8Array, at: number): Promise<void> {
+    const file = await open(this.path, constants.O_WRONLY | (at === 0 ? constants.O_CREAT : 0), 0o600);
     try {
-      if ((await file.stat()).size !== this.#size) throw new Error(`another program has changed ${this.path}`);
+      if ((await file.stat()).size !== at) throw new Error(`another program has changed ${this.path}`);
       for (let done = 0; done < bytes.length;) {
-        done += (await file.write(bytes, done, bytes.length - done, this.#size + done)).bytesWritten;
+        done += (await file.write(bytes, done, bytes.length - done, at + done)).bytesWritten;
       }
       await file.sync();
     } finally {
       await file.close();
     }
-    if (this.#size === 0) await sync(this.path.slice(0, this.path.lastIndexOf("/")));
+    if (at === 0) await sync(this.path.slice(0, this.path.lastIndexOf("/")));
   }
 
   /** Removes what a failed write has left, which needs no room on the disk. */
   async #takeBack(): Promise<void> {
     if (this.#size === 0) return rm(this.path);
+    if ((await lstat(this.path)).size < this.#size) return;
     await truncate(this.path, this.#size);
     await sync(this.path);
   }

@@ -81,7 +81,10 @@ export class Folder {
     }
     copies.sort((a, b) => worth(b) - worth(a));
     if (copies.length > 0 && !copies[0].batch) throw copies[0].error;
-    return copies;
+    if (!copies[0]?.error) return copies;
+    // The damaged one stays as well, since it may have been registered with its losses.
+    const batch = copies.flatMap(({ batch }) => batch ?? []).reduce((joined, other) => joined.filledFrom(other));
+    return [{ ...copies[0], batch }, ...copies];
   }
 
   /**

@@ -7,6 +7,7 @@ import type { Stamp } from "../registry/stamp.js";
 import type { Batch } from "./batch.js";
 import type { Checker } from "./checker.js";
 import { blockTime } from "./claims.js";
+import type { BatchFile } from "./file.js";
 import type { Copy, Folder } from "./folder.js";
 import type { Ticket } from "./ticket.js";
 
@@ -26,6 +27,7 @@ export class Held {
   overdue = Infinity;
   /** When it was last used. A batch with no stamp yet has no such time, and stays. */
   used?: number;
+  #file?: BatchFile;
   #release!: () => void;
   #stamp!: () => void;
   /** The draws whose paths leave, or why there are none. */
@@ -40,9 +42,10 @@ export class Held {
   }
 
   /** Paths may leave before the stamp only if the file holds exactly these draws. */
-  cut(path: string, batch: Batch, isExact: boolean): void {
+  cut(file: BatchFile, batch: Batch, isExact: boolean): void {
     batch.cut();
-    this.copies.push({ path, batch });
+    this.copies.push({ path: file.path, batch });
+    this.#file = file;
     this.#draws = batch;
     if (isExact) this.#release();
   }
@@ -74,7 +77,7 @@ export class Held {
       if (hasCode(error, "void") || hasCode(error, "taken")) return found;
       throw error;
     });
-    const { claim } = await Promise.race([sent, found]);
+    const { claim } = await Promise.race([sent, found]).finally(() => this.#file?.mend());
     for (const { path, batch } of this.copies) {
       const draws = claim ? batch?.registered(claim) : withheld("did not register it in time");
       if (!draws) continue;

@@ -11,7 +11,7 @@ declare module "node:fs/promises" {
   export function mkdir(path: string, options: { recursive: true; mode: number }): Promise<unknown>;
   export function readdir(path: string): Promise<string[]>;
   export function readFile(path: string): Promise<Uint8Array & { equals(other: Uint8Array): boolean }>;
-  export function lstat(path: string): Promise<{ mtimeMs: number; isDirectory(): boolean }>;
+  export function lstat(path: string): Promise<{ size: number; mtimeMs: number; isDirectory(): boolean }>;
   export function truncate(path: string, size: number): Promise<void>;
   export function realpath(path: string): Promise<string>;
   export function rmdir(path: string): Promise<void>;

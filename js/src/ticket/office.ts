@@ -92,6 +92,8 @@ export class Office {
     this.#checker.abort(closed);
     this.#open?.held.settle(closed);
     await Promise.allSettled([...this.#work.values(), this.#open?.file.save()]);
+    await this.#open?.file.mend();
+    this.#open = undefined;
     this.#unlock();
   }
 
@@ -236,7 +238,7 @@ export class Office {
         this.#held.delete(held.claim);
         return held.settle(invalid(NOT_OURS));
       }
-      held.cut(file.path, file.batch.first(saved), isExact);
+      held.cut(file, file.batch.first(saved), isExact);
       await this.#register(held, signal);
     });
   }
