@@ -61,7 +61,9 @@ The locked file shows the length of FILE, so give all bids the same length.`,
 			round = sealedAfter(cmd.Context(), c, *in)
 		}
 		file, err := lock.Lock(cmd.Context(), c, round, label, contents)
-		if err != nil {
+		if longest := longestNotice(c.Chain()); errors.Is(err, lock.ErrNotSealed) && *in > longest {
+			return fmt.Errorf("%w, so --in can be at most %v", err, longest.Truncate(time.Second))
+		} else if err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Locked to round %d, which is due at %s. It counts as secret until %s.\n", round,
@@ -72,6 +74,11 @@ The locked file shows the length of FILE, so give all bids the same length.`,
 	return cmd
 }
 
+// longestNotice is the longest whose round is always due within the lookahead.
+func longestNotice(chain *beacon.Chain) time.Duration {
+	return max(0, chain.Lookahead()-2*chain.Period()-secrecy.SlowClock)
+}
+
 // sealedAfter returns the first round that stays secret for a time, which counts from the end of any wait for its seal.
 func sealedAfter(ctx context.Context, c *client.Client, notice time.Duration) uint64 {
 	chain := c.Chain()
@@ -79,7 +86,7 @@ func sealedAfter(ctx context.Context, c *client.Client, notice time.Duration) ui
 	defer cancel()
 	for {
 		round := secrecy.FirstAfter(chain, time.Now().Add(notice))
-		if notice > chain.Lookahead() || ctx.Err() != nil {
+		if notice > longestNotice(chain) || ctx.Err() != nil {
 			return round
 		}
 		c.ClockLag(ctx) // so that the lock need not wait for it
