@@ -588,6 +588,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [NO1](bugs/NO1-setup-empties-piped-files.md) | `setup` installed an empty file in place of one that came by a pipe | fixed | a tester |
 | [NO4](bugs/NO4-failed-renewal-breaks-the-pair.md) | A failed TLS renewal left a certificate without its key | fixed | a tester |
 | [NO5](bugs/NO5-read-error-zeroes-sound-rounds.md) | During a passing read error, a repair wrote zeros over sound rounds | fixed | a tester |
+| [NO7](bugs/NO7-retired-chain.md) | A retired chain's last rounds cannot be exported, and two small faults | fixed in part | a tester |
+| [L21](bugs/L21-second-read-of-the-lineage.md) | A test counted a start's bytes as a round's | fixed | CI |
 | [NO3](bugs/NO3-audit-waits-for-a-paused-mirror.md) | An audit waited for a paused first mirror at every request | fixed | a tester |
 | [NR4](bugs/NR4-hung-mirror-keeps-streams.md) | A mirror with a hung disk kept compact streams alive, and blamed the beacon | fixed | a tester |
 | [DR1](bugs/DR1-unsigned-handover-erases-keys.md) | A member erased its keys for a handover that no operator had signed | fixed | a review |

@@ -37,9 +37,12 @@ Each has its bad upstream first again.
 | `TestAnEmptyMirrorTakesNoForgedPastFromItsQuickestUpstream`, `TestAnEmptyMirrorHearsEveryLineageBeforeItStoresAnything`, `TestMirrorsFollowHandovers`, `TestBadUpstreamsDelayNobody` | As released, their one honest upstream is no majority, so the mirror serves nothing, true or forged. That is the cost. With it pinned, or with a majority, they demand all that they did. |
 | `TestAHaltIsToldFromBeingBehind` | As released, it passes only if the mirror gets the seals before the test's clock makes it late. After that, one of two is no majority. So the honest one is pinned. |
 | J9's own, whose honest upstream takes a minute | It wanted the true round from a server that never gives it in time, so it could never pass. `TestAMirrorThatHearsOnlyItsFirstUpstreamTakesNothing` has its list, and demands that nothing be served. |
-| `TestAMirrorEndsWhenAnUpstreamThatItHadNotHeardContradictsIt`, and half of `TestAMirrorThatWakesBetweenTwoLineagesEnds` | They began by having one upstream of two fool the mirror, which it no longer can. The first now fools it with a list of thieves alone. |
-| `TestAnEmptyMirrorTakesNoHandoverThatALaterSealContradicts` | The mirror takes nothing, and waits where it ended. |
+| `TestAMirrorEndsWhenAnUpstreamThatItHadNotHeardContradictsIt`, and half of `TestAMirrorThatWakesBetweenTwoLineagesEnds` | They began by having one upstream of two fool the mirror, which it no longer can, but for [FO3](bugs/FO3-frozen-mirror-hears-only-thieves.md). The first now fools it with a list of thieves alone. |
+| `TestAnEmptyMirrorTakesNoHandoverThatALaterSealContradicts` | The mirror takes nothing, and waits where it ended, with a pin or without. |
 | `TestAnUpstreamThatWasDownCannotEndAMirrorThatIsUpToDate` | It passes with the honest one pinned, without which the mirror would not start. |
+| `TestAMirrorThatWakesHearsEveryLineageBeforeItStoresAnything`, `TestAMirrorThatWakesWithItsClockUnmovedHearsEveryLineage`, `TestNewsOfAHaltGrowsOldInARingOfMirrors`, `TestAMirrorThatReachesOnlyALiarDeniesNoPublicRound`, `TestAMirrorIsAReaderAtAStandbyOnlyOnceThatHasLed`, `TestAMirrorDoesNotHammerItsUpstreams` | Their lists have no sound majority either, so each has a pin. |
+| `TestALiarThatAnswersFirstTakesNoRoundBack` | The liar is pinned, which is the harder case. |
+| `TestAMirrorThatRestartsOnTimeNeedsOnlyOneUpstreamOfMany` | That ability is given up, since it is S3 as the mirror sees it. `TestAMirrorThatRestartsOnTimeNeedsOnlyItsPin` follows it. |
 
 ## The cost
 

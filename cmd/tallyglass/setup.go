@@ -234,6 +234,11 @@ A running mirror takes up a renewed certificate by itself. Restart it after any 
 			}
 			mirror, server, given := new(mirrorFlags), new(cobra.Command), f.given()
 			mirror.addFlags(server)
+			if given["retired"] == true { // it follows nobody, and a flag that says otherwise is refused below
+				nobody := map[string]any{"upstream": []string{}, "archive": []string{}, "pin": ""}
+				maps.Copy(nobody, given)
+				given = nobody
+			}
 			if err := tryOut(sites[0], given, server, func() error { _, err := mirror.config(); return err }); err != nil {
 				return err
 			}

@@ -2,7 +2,6 @@ package mirror_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -110,12 +109,14 @@ func TestNoOneUpstreamEndsASoundMirrorBesideFourHonestOnes(t *testing.T) {
 			return body
 		})
 		c.Upstreams = config("", nil, append([]string{thieves}, fourHonest(t, failing, 0)...)...).Upstreams
-		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-		defer cancel()
 		c.Listener, c.Pinned = apitest.Listen(), pin
-		if err := mirror.Run(ctx, c); err != nil {
-			t.Errorf("with the pin %q it ended with %v", pin, err)
-		}
+		m := start(t, c)
+		apitest.Eventually(t, "the thieves have objected", func() bool {
+			return m.count("tallyglass_upstream_failures_total", thieves, "invalid") > 0
+		})
+		time.Sleep(8 * time.Second) // which outlasts the others' time to stand by the store
+		m.wantStatus(fmt.Sprint("/v1/rounds/", last), 200)
+		m.stop()
 	}
 }
 

@@ -106,6 +106,7 @@ func TestRelays(t *testing.T) {
 }
 
 // The forger shows the true lineage, answers first, and has other values for the first committee's time.
+// At round 500 the first tile is too old to be kept, or the relay might hold the true round 100 from its start.
 func TestARelayTakesNoForgedPastFromItsQuickestUpstream(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {

@@ -125,7 +125,8 @@ func (j *Job) plan(ctx context.Context) (index spec.Index, err error) {
 	index = spec.Index{FirstTile: c.TileOf(max(1, j.First)), LastTile: c.TileOf(max(1, j.First, j.Last))}
 	if _, last := c.RoundsOf(index); newest < last+wait {
 		return index, fmt.Errorf("round %d can be exported once round %d is out, which is due at %s, "+
-			"and the newest here is %d", max(1, j.First, j.Last), last+wait, c.Due(last+wait).Format(spec.TimeLayout), newest)
+			`and the newest here is %d; if the chain has ended, save its last rounds with "tallyglass watch --json"`,
+			max(1, j.First, j.Last), last+wait, c.Due(last+wait).Format(spec.TimeLayout), newest)
 	} else if j.Last == 0 {
 		index.LastTile = c.TileOf(newest-wait+1) - 1
 	}
@@ -135,6 +136,8 @@ func (j *Job) plan(ctx context.Context) (index spec.Index, err error) {
 			index.FirstTile = min(old.FirstTile, index.LastTile)
 		}
 		index.FirstTile, index.LastTile = min(index.FirstTile, old.FirstTile), max(index.LastTile, old.LastTile)
+	} else if !history.IsLie(err) {
+		return index, err
 	}
 	for number := range j.held.tiles {
 		index.FirstTile, index.LastTile = min(index.FirstTile, number), max(index.LastTile, number)

@@ -1,0 +1,35 @@
+package export_test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"sync"
+	"syscall"
+	"testing"
+
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
+)
+
+func TestAnIndexThatCannotBeReadIsNotReplaced(t *testing.T) {
+	f := whole(t)
+	index := f.Path(spec.IndexFile)
+	spoil := sync.OnceFunc(func() { chaintest.Must(0, errors.Join(os.Remove(index), os.Symlink(index, index))) })
+	// By the first request the folder has been listed, which would have refused a link.
+	url := apitest.Proxy(t, honest(), func(_ *http.Request, body []byte) []byte { spoil(); return body })
+	if _, _, err := write(t, f.Dir, 0, 0, url); !errors.Is(err, syscall.ELOOP) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestARetiredChainsLastRoundsAreExported(t *testing.T) {
+	if known.Bug(t, "NO7", "round 365 can be exported once .* if the chain has ended") {
+		return
+	}
+	if _, _, err := write(t, t.TempDir(), 0, newest, honest()); err != nil {
+		t.Error(err)
+	}
+}
