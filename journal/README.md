@@ -317,6 +317,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB6](bugs/KB6-guesses-at-private-data.md) | Hashes confirm guesses at private data | open | a review |
 | [XL1](bugs/XL1-formats-fool-the-checker.md) | Formats disguised a row from the checker | fixed, but for a row of formulas | a tester |
 | [XL2](bugs/XL2-formatted-tickets-ignored.md) | Tickets in a format were ignored | fixed | a tester |
+| [XL3](bugs/XL3-released-plan-invalid.md) | A released plan was invalid with its own file | fixed | a tester |
 | [LM2](bugs/LM2-entrant-like-a-sum.md) | A file passes with an entrant who looks like a sum | fixed | a tester |
 | [W2](bugs/W2-total-row-drawn.md) | A "Total" row was drawn, and a column of tickets was ignored | fixed | a tester |
 | [W3](bugs/W3-list-sent-unseen.md) | `draw commit` showed its reading of the list only as it sent it | fixed | a tester |

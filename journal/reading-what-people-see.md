@@ -19,7 +19,7 @@ So if today's rules do not give the list and its `source`, the search runs again
 
 The release's importer made 422 plans from the shared cases, by up to eight ways of answering each. All but three were found at once. One of those had a missing shared text, which the former rules now allow.
 The other two have two cells or two rows in one place, which no spreadsheet shows both of, and they need the plain list. `draw/importer/testdata/released.jsonl` keeps those that were not generated.
-A file that matches nothing now takes twice as long to refuse.
+A file that matches nothing now takes up to three times as long to refuse.
 
 ## Which ends are asked about
 

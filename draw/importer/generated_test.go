@@ -153,6 +153,15 @@ func TestAReleasedPlanIsFoundInItsFile(t *testing.T) {
 	}
 }
 
+func TestManyRowsInDoubtDoNotKeepTheSearchFromLaterColumns(t *testing.T) {
+	source := Source{"a.csv", []byte("Buyer,Email,Paid\n" + many(40, "%s,%[1]s@b.org,2.50"))}
+	plan := planOf(must(Import(source, Answers{Names: []string{"2"}, Tickets: None}, draw.Rules{})), draw.Rules{})
+	source.Data = append(source.Data, strings.Repeat(" ", 1<<20)...) // which leaves 28 tries
+	if found, _ := Match(source, Answers{}, plan); found == nil {
+		t.Error("the file is not found to give its plan's list")
+	}
+}
+
 func TestCellsThatShareALongTextAreRefusedInLittleMemory(t *testing.T) {
 	b := must(openBook([]byte(workbook("A", strings.Repeat(`<row><c t="s"><v>0</v></c></row>`, 30_000)))))
 	b.texts[0] = "é" + strings.Repeat(" terms apply", 2700)

@@ -29,8 +29,8 @@ func Match(source Source, answers Answers, plan *draw.Plan) (*Result, *draw.List
 		return nil, nil
 	}
 	var found search
-	for _, former := range []bool{false, true} {
-		s := search{source: source, plan: plan, former: former}
+	for _, s := range []search{{}, {rowByRow: true}, {rowByRow: true, former: true}} {
+		s.source, s.plan = source, plan
 		s.tries = max(leastTries, min(mostTries, mostBytes/(len(source.Data)+1)))
 		if !s.from(answers, false) && !s.fromColumns(answers) {
 			continue
@@ -67,6 +67,7 @@ type search struct {
 	source         Source
 	plan           *draw.Plan
 	former         bool
+	rowByRow       bool // or else the rows in doubt share one fate, so that a wrong column takes few tries
 	tries, columns int
 	result         *Result
 	list           *draw.List
@@ -86,7 +87,7 @@ func (s *search) from(answers Answers, mustBind bool) bool {
 	s.columns = max(s.columns, len(found.Columns))
 	if len(found.Doubts) > 0 {
 		isBet := slices.ContainsFunc(found.Doubts, func(d Doubt) bool { return d.Kind == "bet" })
-		return slices.ContainsFunc(waysOn(found.Doubts, answers), func(more Answers) bool {
+		return slices.ContainsFunc(s.waysOn(found.Doubts, answers), func(more Answers) bool {
 			dropsBet := isBet && found.Doubts[0].Kind != "header" && (more.Rest == "drop" || more.Drop != nil)
 			return s.from(answers.With(more), mustBind || dropsBet)
 		})
@@ -115,15 +116,17 @@ func (s *search) withoutEnds(answers Answers, found *Result) bool {
 }
 
 // waysOn returns every way to answer the first doubt.
-func waysOn(doubts []Doubt, answers Answers) []Answers {
+func (s *search) waysOn(doubts []Doubt, answers Answers) []Answers {
 	ways := func(d Doubt) []Answers { return each(d.Options, func(o Option) Answers { return o.Answer }) }
-	switch general := slices.IndexFunc(doubts, func(d Doubt) bool { return !d.IsOfRow() }); {
+	switch general := slices.IndexFunc(doubts, func(d Doubt) bool { return !d.IsOfRow() || d.Kind == "end" }); {
 	case general >= 0:
 		return ways(doubts[general])
 	case doubts[0].Kind == "header":
 		return ways(doubts[0])
 	case answers.Rest != "": // these cannot be kept
 		return []Answers{{Drop: each(doubts, func(d Doubt) int { return d.Rows[0] })}}
+	case !s.rowByRow:
+		return []Answers{{Rest: "drop"}, {Rest: "keep"}}
 	}
 	return append([]Answers{{Rest: "drop"}, {Rest: "keep"}}, ways(doubts[0])...) // mostly, all share one fate
 }

@@ -84,8 +84,11 @@ func (r *reading) chooseNames(c *columns) []int {
 		joined = first(2, words)
 	}
 	likely := append(filter(used, c.hasNameWord), filter(used, func(i int) bool { return !c.hasNameWord(i) })...)
+	if r.former { // a released plan was found in this order, within the same number of tries
+		likely = used
+	}
 	choices := each(likely, func(i int) []int { return []int{i} })
-	if len(joined) >= 2 && (c.titled(partTitle) != nil || c.mayBeHalves(joined[0], joined[1])) {
+	if len(joined) >= 2 && (r.former || c.titled(partTitle) != nil || c.mayBeHalves(joined[0], joined[1])) {
 		choices = slices.Insert(choices, 0, joined)
 	} else if len(joined) >= 2 {
 		choices = append(choices, joined)

@@ -13,11 +13,14 @@ import { type Answers, NONE, type Source, withAnswer } from "./reading.js";
 const [MOST_TRIES, MOST_BYTES, LEAST_TRIES] = [3000, 30_000_000, 12];
 
 /** Every way to answer the first doubt. Rows in doubt are mostly all dropped or all kept, so those come first. */
-function* answersTo({ doubts }: Imported, { rest }: Answers): Generator<Answers> {
+function* answersTo({ doubts }: Imported, { rest }: Answers, rowByRow: boolean): Generator<Answers> {
   const ofRow = (i: number) => !!doubts[i].options[0].answer.drop;
-  const general = doubts.find((_, i) => !ofRow(i));
+  const general = doubts.find(({ kind }, i) => !ofRow(i) || kind === "end");
   if (!general && rest) return yield { drop: doubts.map(({ rows }) => rows[0]) }; // these cannot be kept
-  if (!general && doubts[0].kind !== "header") yield* [{ rest: "drop" }, { rest: "keep" }];
+  if (!general && doubts[0].kind !== "header") {
+    yield* [{ rest: "drop" }, { rest: "keep" }];
+    if (!rowByRow) return;
+  }
   for (const { answer } of (general ?? doubts[0]).options) yield answer;
 }
 
@@ -45,7 +48,12 @@ const weightOf = (entrants: Imported["entrants"]) => entrants.reduce((sum, entra
 
 type Binder = Pick<Plan, "entrants"> | Pick<Claim, "layout">;
 
-function searchBy(former: boolean, source: Source, rules: Rules, by: Binder): Imported | undefined {
+function searchBy(
+  { former = false, rowByRow = false },
+  source: Source,
+  rules: Rules,
+  by: Binder,
+): Imported | undefined {
   const planned = rules.entrants!;
   const size = typeof source === "string" ? source.length : source.bytes.length;
   let tries = Math.max(LEAST_TRIES, Math.min(MOST_TRIES, Math.floor(MOST_BYTES / (size + 1))));
@@ -67,7 +75,7 @@ function searchBy(former: boolean, source: Source, rules: Rules, by: Binder): Im
       return isAlike && new List(file, layout).root === planned.root ? found : undefined;
     }
     const isOfBet = doubts[0]?.kind !== "header" && doubts.some(({ kind }) => kind === "bet");
-    for (const more of file ? endsOf(found, planned) : answersTo(found, answers)) {
+    for (const more of file ? endsOf(found, planned) : answersTo(found, answers, rowByRow)) {
       const drops = (!!file || isOfBet) && (more.rest === "drop" || !!more.drop);
       const matched = search(withAnswer(answers, more), mustBind || drops);
       if (matched) return matched;
@@ -90,10 +98,14 @@ export async function matchImport(source: Source, rules: Rules, by = rules as Bi
   const { entrants: planned } = rules;
   const isPlain = planned && (!("format" in planned) || readAlike(planned as never, PLAIN));
   if (!planned || !(isPlain || isOfBets(rules))) return undefined;
-  const found = searchBy(false, source, rules, by);
-  if (found && isBoundBy(found, by)) return found;
-  const former = searchBy(true, source, rules, by);
-  return former && isBoundBy(former, by) ? former : (found ?? former);
+  let unbound: Imported | undefined;
+  // At first the rows in doubt share one fate, so that a wrong column takes few tries.
+  for (const way of [{}, { rowByRow: true }, { rowByRow: true, former: true }]) {
+    const found = searchBy(way, source, rules, by);
+    if (found && isBoundBy(found, by)) return found;
+    unbound ??= found;
+  }
+  return unbound;
 }
 
 /**

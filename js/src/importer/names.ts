@@ -60,8 +60,9 @@ export function chooseNames(c: Contents, taken: number[]): number[] {
 
   const known = c.all.filter((i) => named.includes(i) || parts.includes(i));
   const joined = known.length >= 2 ? known : words.slice(0, 2);
-  const choices = [...used.filter(isLikely), ...used.filter((i) => !isLikely(i))].map((i) => [i]);
-  if (joined.length >= 2 && (c.titled(PART).length > 0 || mayBeHalves(c, joined[0], joined[1])))
+  // A released plan was found in the former order, within the same number of tries.
+  const choices = (c.r.former ? used : [...used.filter(isLikely), ...used.filter((i) => !isLikely(i))]).map((i) => [i]);
+  if (joined.length >= 2 && (c.r.former || c.titled(PART).length > 0 || mayBeHalves(c, joined[0], joined[1])))
     choices.unshift(joined);
   else if (joined.length >= 2) choices.push(joined);
   const options = choices.map((choice) => ({
