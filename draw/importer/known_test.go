@@ -27,3 +27,13 @@ func TestAPlanDoesNotConfirmAGuessAtAPrivateColumn(t *testing.T) {
 		t.Error("the plan's source confirms the guess")
 	}
 }
+
+func TestAnAddedRowOfFormulasDoesNotPass(t *testing.T) {
+	if known.Bug(t, "XL1", "passes for the plan's") {
+		return
+	}
+	rows := sheet("Name", "Ann", "Bo")
+	if passes(workbook("A", rows+`<row><c><f>"Zed"</f></c></row>`), workbook("A", rows), Answers{}) {
+		t.Error("a workbook with one more row passes for the plan's")
+	}
+}

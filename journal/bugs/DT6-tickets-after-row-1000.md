@@ -8,4 +8,4 @@
 
 **The fix.** Whole columns are judged, and any line that ends in another separator and a number is asked about.
 
-**The cost.** Time and memory for long lists, as in [the design](../reading-what-people-see.md).
+**The cost.** Some time, and 16 bytes for each cell in Go. Neither was measured.

@@ -8,4 +8,4 @@
 
 **The fix.** Such a row counts as hidden, by either rules. So an import asks, and every checker names it.
 
-**What is left.** An added row of formulas with no value is named as left out, but the status stays 0, since a released plan could have been made from that very file. Colours and conditional formats can still disguise a cell.
+**What is left.** An added row of formulas with no value is named as left out, but the status stays 0, since a released plan could have been made from that very file. `TestAnAddedRowOfFormulasDoesNotPass` is expected to fail. Colours and conditional formats can still disguise a cell.
