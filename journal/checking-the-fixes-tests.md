@@ -1,6 +1,6 @@
 # Checking the tests that the fixes changed
 
-A review that wrote none of the changes read the tests, scripts and lab settings that changed from 5dc45173 to cdae5bd8, and skimmed the new ones. It found none that hides a wrong answer. Some allow longer waits.
+A review that wrote none of the changes read the tests, scripts and lab settings that changed from 5dc45173 to f2a1b3fa, and skimmed the new ones. It found none that hides a wrong answer. Some allow longer waits.
 
 | change | verdict |
 | --- | --- |
