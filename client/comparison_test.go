@@ -134,7 +134,7 @@ func TestAClockThatIsSetBackMakesNoComparisonLastLonger(t *testing.T) {
 		chaintest.Must(c.Get(t.Context(), 1))
 		setBack.Store(int64(time.Hour))
 		time.Sleep(time.Hour)
-		f.servers[1] = farAndHonest()
+		f.replace(1, farAndHonest())
 		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
 	})
 }
@@ -254,7 +254,7 @@ func TestAServerThatGaveNoLineageIsAskedAgainWithin90Seconds(t *testing.T) {
 			}
 		}
 		getAfter90Seconds(3 + 2) // the dead one has been asked twice more by then
-		f.servers[2] = serving(changing(), 3)
+		f.replace(2, serving(changing(), 3))
 		getAfter90Seconds(3)
 		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
 	})
@@ -269,7 +269,7 @@ func TestAHandoverSinceTheLastComparisonAllowsNoForgery(t *testing.T) {
 				c := newClientOf(changing(), f)
 				chaintest.Must(c.Get(t.Context(), 1))
 				time.Sleep(later)
-				f.servers[1] = slow(away, serving(changing(), 3))
+				f.replace(1, slow(away, serving(changing(), 3)))
 				// If the true lineage comes before any forged seal, the forger is only a server that lies.
 				r, err := c.Get(t.Context(), 25)
 				if away > 0 || err != nil || !slices.Equal(r.JSON(), changing().Open(25).JSON()) {

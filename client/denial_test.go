@@ -163,7 +163,7 @@ func TestARoundThatWasSeenIsNeverCalledUnpublished(t *testing.T) {
 		f := newFleet(honest)
 		c := f.client()
 		chaintest.Must(c.Get(t.Context(), 9))
-		f.servers[0] = stuckAt(2)
+		f.replace(0, stuckAt(2))
 		r, err := c.Get(t.Context(), 9)
 		wantRound(t, 9, r, err)
 		if _, err := c.Get(t.Context(), 8); isDenial(err) || !errors.Is(err, client.ErrUnavailable) {
@@ -296,7 +296,7 @@ func TestARoundThatIsDueAndAtNoServerIsOverdue(t *testing.T) {
 		for range 50 {
 			c.Get(t.Context(), 9)
 		}
-		f.servers[7] = honest
+		f.replace(7, honest)
 		r, err := c.Get(t.Context(), 9)
 		wantRound(t, 9, r, err)
 	})
@@ -376,7 +376,8 @@ func TestOneServersOverdueIsNotPassedOnBeforeTheRestAreHeard(t *testing.T) {
 		c := f.client()
 		chaintest.Must(c.Latest(t.Context()))
 		advanceTo(4)
-		f.servers[0], f.servers[1] = onReads(always(503, []byte(`{"overdue":true}`))), slow(time.Second, honest)
+		f.replace(0, onReads(always(503, []byte(`{"overdue":true}`))))
+		f.replace(1, slow(time.Second, honest))
 		for name, call := range map[string]func(context.Context) error{
 			"Latest": func(ctx context.Context) error { return errorOf(c.Latest(ctx)) },
 			"Get":    func(ctx context.Context) error { return errorOf(c.Get(ctx, 4)) },

@@ -168,7 +168,7 @@ func TestAFrozenClientTakesNoNewSealUnheard(t *testing.T) {
 			chaintest.Must(c.Get(t.Context(), 1))
 			thief := chaintest.New(3, 7, changingParams)
 			thief.Epoch(1)
-			f.servers[0] = serving(thief.DealOtherwise(), 0)
+			f.replace(0, serving(thief.DealOtherwise(), 0))
 			wantConflict(t, errorOf(c.Get(t.Context(), round)))
 		})
 	}
@@ -245,7 +245,7 @@ func TestTheRoundOfADrawWaitsForAMajorityToo(t *testing.T) {
 		f := newFleet(lookingUp(), lookingUp())
 		c := f.clientOf(genesisOf(registrar()))
 		stamp := chaintest.Must(c.Stamp(t.Context(), id))
-		f.servers[1] = dead
+		f.replace(1, dead)
 		for _, other := range []uint64{4, 8} { // by which it forgets who has confirmed the stamp's block
 			time.Sleep(time.Hour)
 			chaintest.Must(c.Get(t.Context(), stamp.Round+other))

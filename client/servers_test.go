@@ -318,13 +318,21 @@ func (f *fleet) RoundTrip(r *http.Request) (*http.Response, error) {
 	if isStream(r) {
 		f.streams[i]++
 	}
+	answer := f.servers[i]
 	f.mu.Unlock()
-	response, err := f.servers[i](r)
+	response, err := answer(r)
 	if err == nil {
 		f.open.Add(1)
 		response.Body = counted{response.Body, sync.OnceFunc(func() { f.open.Add(-1) })}
 	}
 	return response, err
+}
+
+// replace takes the lock, since a hearing's requests go on after the call that began it.
+func (f *fleet) replace(i int, s server) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.servers[i] = s
 }
 
 type counted struct {
