@@ -24,6 +24,12 @@ type question struct {
 	began   time.Duration // by the listening clock
 	present uint64        // the height at that time
 	heights []uint64
+
+	// The rest is only for a hearing's question, of which each server has its own copy.
+	why                  purpose
+	againAt              []time.Duration // what is left of [askAgainAt]
+	unanswered, underWay bool
+	putAt, failedAt      time.Duration // the last times, by the listening clock
 }
 
 // A source is what the hearings know of one server.
@@ -50,7 +56,7 @@ type hearings struct {
 	machine *hearing.Machine
 	sources []*source
 	clock   chainClock
-	begunAt time.Duration   // the newest
+	askedAt time.Duration   // when a hearing last began, or put a question again
 	wanted  map[uint64]bool // the heights for the next
 	changed chan struct{}   // is closed and replaced when a verdict may have
 	blocks  map[uint64]*heardBlock
@@ -59,6 +65,7 @@ type hearings struct {
 
 	// The client is on time until then. Only the second goes back to a hearing in which K showed their pins.
 	onTimeUntil, confirmedUntil time.Time
+	feedsAt                     time.Duration // when the feeds opened for which those hold
 }
 
 func (c *Client) newHearings() *hearings {
@@ -142,6 +149,10 @@ func (c *Client) hearingFor(s subject, at time.Time) (number uint64) {
 // streams can be on time, since they put the questions to every server. A round from the future proves the clock wrong.
 func (c *Client) isOnTime(s subject, in time.Duration) bool {
 	h := c.hearings
+	openedAt, open := c.feed.openSince()
+	if openedAt != h.feedsAt { // in the break, nothing has asked the servers that a hearing went on without
+		h.feedsAt, h.onTimeUntil, h.confirmedUntil = openedAt, time.Time{}, time.Time{}
+	}
 	at, until := h.clock.byTheChain(len(c.servers)).Add(in), h.onTimeUntil
 	if s.strict {
 		until = h.confirmedUntil
@@ -149,7 +160,7 @@ func (c *Client) isOnTime(s subject, in time.Duration) bool {
 	if successor, known := c.successorOf(s.height); known && s.height > 0 && !at.Before(c.Due(successor-1)) {
 		return false
 	}
-	return at.Before(until) && s.height <= c.heightOf(c.RoundAt(at.Add(c.span()))) && c.feed.isWanted()
+	return open && at.Before(until) && s.height <= c.heightOf(c.RoundAt(at.Add(c.span())))
 }
 
 // isLate reports whether a round would need a hearing, for which streams put the questions.
@@ -220,20 +231,22 @@ func (c *Client) begin(isDue func(*source) bool, strict bool) (heardAll <-chan s
 		delete(h.wanted, height)
 	}
 	var requests sync.WaitGroup
-	q, heard := c.newQuestion(number, wanted), make(chan struct{})
-	h.begunAt = now.Listened
+	common, heard := c.newQuestion(number, wanted), make(chan struct{})
+	h.askedAt = now.Listened
 	for server, src := range h.sources {
 		lacks := func(height uint64) bool {
 			return c.covering(src, subject{height: height, strict: strict}, now.Wall) == nil
 		}
 		if isNew := slices.ContainsFunc(wanted, lacks); isNew || isDue(src) || src.hasFailed() {
-			why, againAt := c.purposeOfQuestion(server, number), askAgainAt
+			q := new(*common)
+			q.why, q.againAt = c.purposeOfQuestion(server, number), askAgainAt
+			q.unanswered, q.underWay, q.putAt = true, true, q.began
 			if len(c.servers) == 1 || (strict && src.hasFailed() && !isNew) { // the second is a repetition already
-				againAt = nil
+				q.againAt = nil
 			}
 			src.open, src.inTimeUntil = q, now.Listened+hearing.Wait
 			c.noteAsked(src, q)
-			requests.Go(func() { c.putAside(src, q, why, againAt) })
+			requests.Go(func() { c.putAside(src, q) })
 		} else if src.open == nil {
 			h.machine.Answer(number, src.url, src.newest)
 		}
@@ -256,9 +269,10 @@ var ErrUnconfirmed = errors.New("it has not confirmed the answer")
 // verdict returns once a verified subject may leave the client.
 func (c *Client) verdict(ctx context.Context, s subject) error {
 	var why error
+	w := waiter{c.calledAt(ctx), c.clock.now()}
 	for toldOf := uint64(0); ; {
 		c.hearings.mu.Lock()
-		v, changed := c.judge(s), c.hearings.changed
+		v, changed := c.judge(s, w), c.hearings.changed
 		needed, number := c.hearings.machine.Needed(), c.hearings.machine.Next()
 		c.hearings.mu.Unlock()
 		if err := c.lineage.conflict(); err != nil || v.Outcome == hearing.Take {
@@ -294,7 +308,7 @@ func (c *Client) reportAllBut(spared []string, why error) (all failures) {
 
 // judge begins what hearing a subject needs. Unless the subject is taken, the verdict says when to judge it again.
 // It needs the lock.
-func (c *Client) judge(s subject) hearing.Verdict {
+func (c *Client) judge(s subject, w waiter) hearing.Verdict {
 	h := c.hearings
 	now := hearing.Now{Listened: c.clock.now(), Wall: h.clock.now()}
 	claim := hearing.Claim{Hurried: !s.strict}
@@ -316,6 +330,11 @@ func (c *Client) judge(s subject) hearing.Verdict {
 		c.beginFor(s)
 	}
 	v := h.machine.Judge(claim, now)
+	if v.Outcome == hearing.Take && !onTime {
+		if left, done := c.awaitUnheard(s, w, v.Confirming); !done {
+			v.Outcome, v.Left = hearing.Waiting, left
+		}
+	}
 	switch {
 	case v.Outcome == hearing.Ask: // more heights were wanted than the last request could hold
 		v.Left = 0
@@ -330,7 +349,7 @@ func (c *Client) judge(s subject) hearing.Verdict {
 	case v.Outcome == hearing.Unconfirmed && v.Left > 0: // [Client.putAside] asks again
 		v.Outcome = hearing.Waiting
 	case v.Outcome == hearing.Unconfirmed:
-		v.Left = h.begunAt + hearing.Patience - now.Listened
+		v.Left = h.askedAt + hearing.Patience - now.Listened
 		if v.Left <= 0 {
 			h.wanted[max(1, s.height)], v.Left = true, hearing.Wait
 			c.begin(func(src *source) bool { return !slices.Contains(v.Confirming, src.url) }, s.strict)

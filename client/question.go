@@ -64,8 +64,8 @@ var askAgainAt = []time.Duration{hearing.Wait - hedge, hearing.Patience / 2, hea
 
 // putAside puts a hearing's question, and tells the machine how that has ended.
 // A server that has failed is asked again even if no call is waiting, since the hearing will cover later calls too.
-func (c *Client) putAside(src *source, q *question, why purpose, againAt []time.Duration) {
-	ctx, cancel := context.WithCancel(why.attach(context.Background()))
+func (c *Client) putAside(src *source, q *question) {
+	ctx, cancel := context.WithCancel(q.why.attach(context.Background()))
 	defer cancel()
 	defer c.clock.afterFunc(questionTimeout, cancel).stop()
 	named, _, err := c.put(ctx, src, q) // a conflict stops the client, and nothing else can be helped
@@ -81,26 +81,41 @@ func (c *Client) putAside(src *source, q *question, why purpose, againAt []time.
 	}
 	h.machine.Answer(number, src.url, named)
 	h.wake()
-	age := c.clock.now() - q.began
-	next := slices.IndexFunc(againAt, func(at time.Duration) bool { return at > age })
-	if named == (spec.Hash{}) && next >= 0 {
-		c.clock.afterFunc(againAt[next]-age, func() { c.putAgain(src, q, why, againAt) })
+	q.underWay, q.unanswered = false, named == (spec.Hash{})
+	if q.unanswered {
+		c.noteFailed(src, q)
 	}
 }
 
-// putAgain lets the answer count for the newest hearing, unless that has a question of its own under way.
-func (c *Client) putAgain(src *source, q *question, why purpose, againAt []time.Duration) {
-	h := c.hearings
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if c.lineage.conflict() != nil {
+// noteFailed needs the lock.
+func (c *Client) noteFailed(src *source, q *question) {
+	q.failedAt = c.clock.now()
+	for len(q.againAt) > 0 && q.began+q.againAt[0] <= q.failedAt {
+		q.againAt = q.againAt[1:]
+	}
+	if left := len(q.againAt); left > 0 {
+		c.clock.afterFunc(q.began+q.againAt[0]-q.failedAt, func() {
+			c.hearings.mu.Lock()
+			defer c.hearings.mu.Unlock()
+			if len(q.againAt) == left && c.lineage.conflict() == nil {
+				c.putAgain(src, q)
+			}
+		})
+	}
+}
+
+// putAgain takes the place of a question's next repetition. The committee that the answer names counts for the newest
+// hearing, unless that has a question of its own under way. It needs the lock.
+func (c *Client) putAgain(src *source, q *question) {
+	if q.underWay {
 		return
 	}
 	if src.open == nil {
 		src.open = q
 	}
-	src.inTimeUntil = max(src.inTimeUntil, c.clock.now()+hedge)
-	go c.putAside(src, q, why, againAt)
+	q.underWay, q.putAt, q.againAt = true, c.clock.now(), q.againAt[min(1, len(q.againAt)):]
+	src.inTimeUntil, c.hearings.askedAt = max(src.inTimeUntil, q.putAt+hearing.Wait), q.putAt
+	go c.putAside(src, q)
 }
 
 // put returns the committee that a server names as its newest, or zero, and whether it has shown its whole lineage.

@@ -22,6 +22,7 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	if err := c.checkNumber(round); err != nil {
 		return nil, err
 	}
+	ctx = c.withCall(ctx)
 	// The clock only picks what to try first. If it is wrong, the other way still gives the round.
 	read := c.isBetterRead(round)
 	c.feed.noteWait(round)
@@ -125,7 +126,7 @@ func between(least, most time.Duration) time.Duration { return least + rand.N(mo
 // come late; [beacon.Round.Due] tells.
 func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round, error] {
 	return func(yield func(*beacon.Round, error) bool) {
-		ctx, next := context.WithValue(ctx, watchingKey{}, true), from
+		ctx, next := context.WithValue(c.withCall(ctx), watchingKey{}, true), from
 		if next == 0 {
 			next = max(1, c.RoundAt(c.now()))
 		}

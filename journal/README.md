@@ -248,7 +248,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [S14](bugs/S14-members-take-back.md) | Members that were emptied, paused or cut off denied public rounds | fixed | a review |
 | [G1](bugs/G1-endless-lineage.md) | One mirror with no key hung a watch and a registration for ever | fixed | a tester |
 | [G2](bugs/G2-false-not-yet.md) | A published round was called unpublished on one mirror's word | fixed | a tester |
-| [G3](bugs/G3-retired-keys.md) | Retired keys made a client give a forged round, though honest mirrors were listed | fixed | a tester |
+| [G3](bugs/G3-retired-keys.md) | Retired keys made a client give a forged round, though honest mirrors were listed | fixed in part | a tester |
 | [G4](bugs/G4-watch-falls-behind.md) | After one pause, a watch fell ever further behind | fixed | a tester |
 | [G5](bugs/G5-committees-cut-short.md) | One mirror cut the list of committees short | fixed | a tester |
 | [G6](bugs/G6-silent-mirrors.md) | Silent mirrors made reads fail while good ones were idle | fixed | a tester |
@@ -624,6 +624,9 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PU13](bugs/PU13-raffles-share-a-winner.md) | Example raffles that closed together drew the same ticket | fixed | a tester |
 | [PU14](bugs/PU14-handover-over-the-gas-cap.md) | At 600 members, a handover may not fit in a transaction | open | a tester |
 | [XS3](bugs/XS3-forged-epoch-locks-the-stakes.md) | A forged epoch locked a raffle's stakes up | fixed | a tester |
+| [DR4](bugs/DR4-failed-mirror-counts-as-heard.md) | A mirror that had failed counted as heard | fixed | a review |
+| [XS4](bugs/XS4-failure-covers-later-reads.md) | A hearing in which the honest mirrors failed covered later reads | fixed | a tester |
+| [XS5](bugs/XS5-patience-not-spent.md) | A client gave an honest mirror less than the promised time | fixed | a tester |
 | [XS1](bugs/XS1-replayed-renewal.md) | A renewal that was carried out again made a member erase its keys | fixed | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed in part | a tester |

@@ -1,8 +1,16 @@
 # G3: Retired keys made a client give a forged round, though honest mirrors were listed
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAFirstWaitComparesEveryServersLineage`, `TestAnswersWaitForThePagesThatCameInTime`, `TestALongLineageIsComparedToItsEnd`, `TestAClientThatMayHaveMissedAHandoverComparesBeforeItAnswers`, `TestAnAnswerThatIsOnlyTheBestToBeHadWaitsForTheComparisonToo`, `TestAHandoverSinceTheLastComparisonAllowsNoForgery`, `TestAServersRoundCoversOnlyTheNextEpoch`, `TestASlowHonestMirrorPreventsAForgery`, `TestOnlyAReaderWhoseHonestMirrorsAreSilentForItsWholeHearingIsFooled`
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestAFirstWaitComparesEveryServersLineage`, `TestAnswersWaitForThePagesThatCameInTime`, `TestALongLineageIsComparedToItsEnd`, `TestAClientThatMayHaveMissedAHandoverComparesBeforeItAnswers`, `TestAnAnswerThatIsOnlyTheBestToBeHadWaitsForTheComparisonToo`, `TestAHandoverSinceTheLastComparisonAllowsNoForgery`, `TestAServersRoundCoversOnlyTheNextEpoch`, `TestASlowHonestMirrorPreventsAForgery`, `TestHonestMirrorsThatAreAwayForAWholeHearingLetNoForgeryThrough` (expected to fail)
 
-**Now.** [One hearing](../clients-hearing.md) has replaced the fix below. A draw waits for a majority, and a reader hears an honest mirror for 2.5 s. What is left is impossible for any design, and is part of the threat model.
+**Now.** [One hearing](../clients-hearing.md) has replaced the fix below. A draw waits for a majority, and a reader hears an honest mirror for 2.5 s.
+
+**What is left.** A reader is fooled if every honest mirror is away for its whole hearing. No client that goes on beside dead mirrors can prevent that, as is shown below. Nor is a mirror that returns heard at once:
+
+- A failure stands for up to 0.25 s, and the request at a hearing's end has only 0.2 s.
+- If the thief has most of the list, a later read asks a failed mirror only once, and does not replace a request that has hung for under 10 s.
+- A client that keeps streams hears the mirror when those dial it again.
+
+Closing these would have every read or round wait beside one bad mirror ([XS4](XS4-failure-covers-later-reads.md)).
 
 **How it showed.** With a retired quorum's keys at one mirror of three, `get` printed a forged round in 33 runs of 40.
 

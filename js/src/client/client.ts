@@ -39,6 +39,7 @@ interface How extends CallOptions {
   /** It never does without its confirmations. */
   strict: boolean;
   current: boolean;
+  calledAt: number;
 }
 
 /** The newest round to be had is not current: the beacon has halted, the servers are behind, or the clock is fast. */
@@ -157,9 +158,10 @@ export class Client {
    */
   async get(round: number, { signal }: CallOptions = {}): Promise<Round> {
     const query = this.#roundQuery(round);
+    const calledAt = this.#hearings.now();
     const tiled = this.#isTiled(round) && (await this.#fromTile(round, signal));
     const read = () => this.#read(round, query, signal).catch((error) => this.#fromArchive(round, error, signal));
-    return this.#confirm(tiled || (await read()), signal);
+    return this.#confirm(tiled || (await read()), calledAt, signal);
   }
 
   async #fromArchive(round: number, refusals: unknown, signal?: AbortSignal): Promise<Round> {
@@ -205,6 +207,7 @@ export class Client {
       this.#ask(query, signal).catch((error) => {
         if (!(error instanceof TallyglassError && error.is("stale"))) throw error;
       });
+    const calledAt = this.#hearings.now();
     let believed = false;
     signal?.throwIfAborted();
     this.#hearings.expectRound(Math.max(wanted, this.#newest?.round ?? 0));
@@ -219,23 +222,23 @@ export class Client {
       // A late round looks the same at every server. If the streams lack it too, asking all would only cost handshakes.
       opinions: this.#isAwaited((this.#newest?.round ?? 0) + 1) ? 1 : undefined,
     });
-    await this.#confirm(this.#newest!, signal);
+    await this.#confirm(this.#newest!, calledAt, signal);
     // The clock is read again, or a server could age its answer by holding it back.
     const isStale = () => this.#newest!.round < acceptable();
     // An answer that was good enough when it came may have ended the read early, so all servers are heard first.
     if (isStale() && (believed || this.#newest!.round >= wanted)) await ask(query(acceptable));
-    const newest = await this.#confirm(this.#newest!, signal);
+    const newest = await this.#confirm(this.#newest!, calledAt, signal);
     if (newest.round < acceptable()) throw stale(newest);
     return newest;
   }
 
   /** A round, as soon as it exists. This outlasts halts of the beacon and failures of every server. */
   async wait(round: number, { signal }: CallOptions = {}): Promise<Round> {
-    return this.#wait(round, { strict: this.#isStrict(round), current: false, signal });
+    return this.#wait(round, { strict: this.#isStrict(round), current: false, calledAt: this.#hearings.now(), signal });
   }
 
   /** A round that is due is read, which needs no stream, unless it is `current` and so may well be on its way. */
-  async #wait(round: number, { strict, current, signal }: How): Promise<Round> {
+  async #wait(round: number, { strict, current, calledAt, signal }: How): Promise<Round> {
     const query = this.#roundQuery(round);
     this.#hasWaited = true;
     const early = () => (this.#streams.covers(round) ? 0 : +this.due(round) - this.#now());
@@ -244,7 +247,7 @@ export class Client {
     const subject = { height: this.#hearings.heightOf(round), strict };
     if (early() <= 0 && !this.#streams.covers(round)) this.#hearings.expectRound(round);
     const stop = this.#hearings.expectBefore(subject, +this.due(round) - this.#now());
-    return this.#obtain(round, query, early, { strict, current, signal }).finally(stop);
+    return this.#obtain(round, query, early, { strict, current, calledAt, signal }).finally(stop);
   }
 
   /**
@@ -277,7 +280,7 @@ export class Client {
     await orAbort(Promise.race([listen(), nap()]), signal).finally(() => ended.abort());
   }
 
-  async #obtain(round: number, query: Query<Round>, early: () => number, { strict, current, signal }: How) {
+  async #obtain(round: number, query: Query<Round>, early: () => number, { strict, current, calledAt, signal }: How) {
     for (; ; current = false) {
       signal?.throwIfAborted();
       this.#hearings.expect();
@@ -287,14 +290,14 @@ export class Client {
       if (!this.#streams.covers(round) && (early() <= 0 || polls) && !current) {
         try {
           const read = this.#readOrHear(round, query, signal).catch((error) => this.#fromArchive(round, error, signal));
-          return await this.#confirm(await read, signal, strict);
+          return await this.#confirm(await read, calledAt, signal, strict);
         } catch (error) {
           if (!isServers(error)) throw error;
           listen = isLack(error) && round > (this.#newest?.round ?? 0);
         }
       }
       const streamed = listen && (await this.#hear(round, signal));
-      const confirmed = streamed && (await this.#confirm(streamed, signal, strict).catch(falseIfServers));
+      const confirmed = streamed && (await this.#confirm(streamed, calledAt, signal, strict).catch(falseIfServers));
       if (confirmed) return confirmed;
       // The last poll comes just over POLL before the due time. A later one could wait for a silent server past that.
       const nap = early() > POLL ? Math.min(early() - POLL - 3 * SETTLING, nextPoll - performance.now()) : early();
@@ -333,6 +336,7 @@ export class Client {
       const current = Math.max(1, this.roundAt());
       let next = from ?? current;
       this.#roundQuery(next); // refuses a number that no round has
+      const calledAt = this.#hearings.now();
       // A tile that no server has given is not asked for again.
       let untiledThrough = 0;
       const mayTile = () => next > untiledThrough && this.#isTiled(next) && !this.#streams.covers(next);
@@ -340,7 +344,7 @@ export class Client {
       for (;;) {
         signal?.throwIfAborted();
         if (asked.length === 0 && mayTile()) {
-          next = yield* this.#replay(next, ended.signal);
+          next = yield* this.#replay(next, calledAt, ended.signal);
           untiledThrough = this.#tiles.endOf(next);
         }
         // A watch that is behind keeps two requests under way, so that distance slows it less.
@@ -348,7 +352,12 @@ export class Client {
           // A watch that is a little behind opens streams again. They replay rounds faster than it could read them.
           const resumes = next > current && this.#streams.couldReplay(next, this.roundAt());
           // A watch must not stall for a draw's round, so only the option makes it strict.
-          const how = { strict: this.#hearings.strict, current: next === current || resumes, signal: ended.signal };
+          const how = {
+            strict: this.#hearings.strict,
+            current: next === current || resumes,
+            calledAt,
+            signal: ended.signal,
+          };
           this.#hearings.expectFrom(next);
           const round = this.#wait(next++, how);
           round.catch(() => {}); // it is awaited in its turn, if the watch lasts
@@ -365,7 +374,7 @@ export class Client {
   }
 
   /** Yields rounds from tiles while there are any, and returns the next. It reads further ahead the longer it lasts. */
-  async *#replay(next: number, signal: AbortSignal): AsyncGenerator<Round, number, void> {
+  async *#replay(next: number, calledAt: number, signal: AbortSignal): AsyncGenerator<Round, number, void> {
     const { roundsPerTile } = this.chain.lineage.params;
     for (let count = 2; this.#isTiled(next); count = Math.min(4 * count, MOST_TILES)) {
       const ends = range(0, count - 1).map((i) => this.#tiles.endOf(next) + i * roundsPerTile);
@@ -376,7 +385,9 @@ export class Client {
         for (const round of rounds) {
           signal.throwIfAborted();
           this.#hearings.expectFrom(next);
-          const confirmed = await this.#confirm(this.#note(round), signal, this.#hearings.strict).catch(falseIfServers);
+          const confirmed = await this.#confirm(this.#note(round), calledAt, signal, this.#hearings.strict).catch(
+            falseIfServers,
+          );
           if (!confirmed) return next;
           next++;
           yield confirmed;
@@ -404,8 +415,9 @@ export class Client {
         return transcript;
       },
     };
+    const calledAt = this.#hearings.now();
     const { dealers, ...plain } = await this.#read(round, query, signal);
-    return Object.freeze({ ...(await this.#confirm(plain, signal)), dealers });
+    return Object.freeze({ ...(await this.#confirm(plain, calledAt, signal)), dealers });
   }
 
   /**
@@ -552,8 +564,8 @@ export class Client {
     return this.#hearings.strict || this.#registry.isDrawn(this.#hearings.heightOf(round));
   }
 
-  #confirm(round: Round, signal?: AbortSignal, strict = this.#isStrict(round.round)): Promise<Round> {
-    return this.#seals.confirm(round, strict, signal);
+  #confirm(round: Round, calledAt: number, signal?: AbortSignal, strict = this.#isStrict(round.round)): Promise<Round> {
+    return this.#seals.confirm(round, calledAt, strict, signal);
   }
 
   #ask<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {

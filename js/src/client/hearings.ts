@@ -7,13 +7,12 @@ import { Machine, PATIENCE, type Verdict, WAIT } from "./hearing.js";
 import { afterListening, between, orAbort } from "./http.js";
 import { Pins } from "./pins.js";
 import type { Servers } from "./servers.js";
+import { ASK_AGAIN_AT, Attempts } from "./unheard.js";
 
 /** How many heights one question may ask for, and how many of those are of the present. */
 const [MOST_PINS, MOST_NEAR] = [256, 16];
 /** How long a question may teach nothing. Answers do not wait so long, but what it brings still counts. */
 const QUESTION_TIMEOUT = 5000;
-/** The ages of a question at which a server that has failed gets it again, in time for both of a hearing's waits. */
-const ASK_AGAIN_AT = [WAIT - 250, PATIENCE / 2, PATIENCE - 250];
 /** How often a caller that waits for a round looks whether a hearing will be needed. */
 const LOOK = 500;
 /** So many connections stay open after a hearing, for the first reads and streams. */
@@ -27,6 +26,8 @@ export interface Question {
   /** The height at that time. */
   present: number;
   heights: number[];
+  /** Each server has its own copy of a hearing's question, which has this until it is answered. */
+  attempts?: Attempts;
 }
 
 /** What the hearings know of one server. */
@@ -45,12 +46,12 @@ export interface Subject {
   height: number;
   /** It never does without K confirmations. */
   strict?: boolean;
+  /** When its call began, by {@link Hearings.now}, if that was before it came. */
+  calledAt?: number;
 }
 
 export class Hearings {
   readonly pins: Pins;
-  /** Whether the client keeps streams. */
-  isFollowing = () => false;
   /** The newest round that has been verified. */
   newest = 0;
   readonly #machine: Machine;
@@ -67,9 +68,10 @@ export class Hearings {
   /** The heights for the next hearing. */
   readonly #wanted = new Set<number>();
   readonly #waiters = new Set<() => void>();
-  /** The questions that servers have failed, and when each is put again. */
-  #retries: { at: number; put: () => void }[] = [];
-  #begunAt = 0;
+  /** When a hearing last began, or put a question again. */
+  #askedAt = 0;
+  /** Since when the client has kept streams, if it does. */
+  #followingSince?: number;
   #sweptAt = -Infinity;
   /** The client is on time until then. Only the second goes back to a hearing in which K showed their pins. */
   #onTimeUntil = -Infinity;
@@ -90,6 +92,16 @@ export class Hearings {
     this.pins = new Pins(chain, this.#machine, () => this.#clock.now());
     this.#span = Math.min(Math.max(8000, chain.lineage.params.roundsPerBlock * chain.period), 60_000);
     this.#margin = between(this.#span / 5, this.#span / 3);
+  }
+
+  /** In a break, nothing asks the servers that a hearing went on without. So new streams begin late. */
+  noteFollowing(isFollowing: boolean): void {
+    if (this.#followingSince === undefined) this.#onTimeUntil = this.#confirmedUntil = -Infinity;
+    this.#followingSince = isFollowing ? (this.#followingSince ?? this.#listened.now()) : undefined;
+  }
+
+  now(): number {
+    return this.#listened.now();
   }
 
   heightOf(round: number): number {
@@ -167,9 +179,10 @@ export class Hearings {
 
   /** Returns once a verified subject may leave the client. `last` is the hash of its block's last header. */
   async verdict(subject: Subject, last: string, signal?: AbortSignal, onWait?: (why: TallyglassError) => void) {
+    const since = this.#listened.now();
     for (let toldOf = 0; ;) {
       this.chain.lineage.throwIfConflict();
-      const { outcome, left, confirming } = this.#judge(subject, last);
+      const { outcome, left, confirming } = this.#judge(subject, last, since);
       if (outcome === "take") return;
       if (outcome === "unconfirmed" && this.#machine.begun > toldOf) {
         toldOf = this.#machine.begun;
@@ -267,7 +280,7 @@ export class Hearings {
   #isOnTime({ height, strict }: Subject, soon: number): boolean {
     const { chain } = this;
     const at = this.#clock.byTheChain() + soon;
-    if (!this.isFollowing() || at >= (strict ? this.#confirmedUntil : this.#onTimeUntil)) return false;
+    if (this.#followingSince === undefined || at >= (strict ? this.#confirmedUntil : this.#onTimeUntil)) return false;
     return (
       chain.roundAt(at) < this.#lastRoundInOffice(height) && height <= this.heightOf(chain.roundAt(at + this.#span))
     );
@@ -279,7 +292,7 @@ export class Hearings {
     return this.#sources.some(({ open, checking, taughtAt }) => checking > 0 || (open && now - taughtAt < WAIT));
   }
 
-  #judge(subject: Subject, last: string): Verdict {
+  #judge(subject: Subject, last: string, since: number): Verdict {
     const { height, strict } = subject;
     const onTime = this.#isOnTime(subject, 0);
     const hearing = onTime ? 0 : this.#ensure(subject);
@@ -288,6 +301,8 @@ export class Hearings {
     const claim = { hearing, height, last, hurried: !strict, onTime };
     const verdict = this.#machine.judge({ ...claim, naming }, now);
     const { outcome, confirming } = verdict;
+    const owed = outcome === "take" && !onTime ? this.#awaitUnheard(subject, since, confirming) : Infinity;
+    if (owed < Infinity) return { ...verdict, outcome: "waiting", left: owed };
     if (outcome === "take" && !onTime && this.#isPaging()) return { ...verdict, outcome: "waiting", left: WAIT };
     if (outcome === "take" && height > 0) {
       // The pin names the committee of the next block.
@@ -300,9 +315,37 @@ export class Hearings {
     }
     if (outcome !== "unconfirmed") return verdict;
     if (verdict.left > 0) return { ...verdict, outcome: "waiting" }; // #putAside asks again
-    if (now < this.#begunAt + PATIENCE) return { ...verdict, left: this.#begunAt + PATIENCE - now };
+    if (now < this.#askedAt + PATIENCE) return { ...verdict, left: this.#askedAt + PATIENCE - now };
     this.#begin((_, mirror) => !confirming.includes(mirror), strict, Math.max(1, height), []);
     return { ...verdict, left: WAIT };
+  }
+
+  /**
+   * Is for a subject that the machine would take, and that has waited since some time. It asks again where that is
+   * needed, and returns when to judge again, which is never if every server has been heard or had its time.
+   */
+  #awaitUnheard(subject: Subject, since: number, confirming: number[]): number {
+    // Streams dial lost servers again, and ask them.
+    if (subject.height + 1 >= this.heightOf(this.newest)) since = Math.min(since, this.#followingSince ?? since);
+    const calledAt = Math.min(since, subject.calledAt ?? since);
+    const [at, now, confirmed] = [this.#clock.now(), this.#listened.now(), this.#machine.suffice(confirming)];
+    const limit = confirmed ? WAIT : PATIENCE;
+    const covers = (question: Question) => this.#covers(question, subject, at);
+    const waits = this.#sources.map((source, mirror) => {
+      const isHeard = confirming.includes(mirror) || source.asked.filter(covers).some(({ attempts }) => !attempts);
+      if (isHeard || this.#sources.length === 1) return Infinity;
+      // A thief may be all that the client hears, so after a break the whole wait begins anew.
+      if (!confirmed)
+        source.asked = source.asked.filter((asked) => !covers(asked) || !asked.attempts!.isStale(calledAt));
+      const asked = source.asked.filter(covers);
+      if (asked.length === 0) return 0;
+      if (asked.some(({ attempts }) => attempts!.haveHadTheirTime(limit, calledAt, since, now))) return Infinity;
+      const attempts = asked[0].attempts!;
+      if (now < attempts.began + limit) return attempts.began + limit - now;
+      this.#putAgain(mirror, asked[0]);
+      return attempts.deadline(limit, calledAt) - now;
+    });
+    return Math.min(...waits);
   }
 
   /** The present's pins may have come before a long pause, and are what would catch a thief after it. */
@@ -333,18 +376,18 @@ export class Hearings {
     if (!this.#machine.begin(now)) return false;
     const wanted = [first, ...this.#wanted].slice(0, MOST_PINS - MOST_NEAR);
     for (const height of wanted) this.#wanted.delete(height);
-    const question = this.#question(this.#machine.begun, wanted);
+    const common = this.#question(this.#machine.begun, wanted);
     // The client will use some of these connections again, and more questions about the past are likely to follow.
     const kept = wanted.some((height) => this.hasSuccessor(height)) ? Infinity : KEPT_CONNECTIONS;
-    const againAt = this.#sources.length > 1 ? ages.map((age) => now + age) : [];
-    this.#begunAt = now;
+    this.#askedAt = now;
     this.servers.inOrder().forEach((mirror, place) => {
       const source = this.#sources[mirror];
+      const question = { ...common, attempts: new Attempts(now, this.#sources.length > 1 ? ages : [], place >= kept) };
       const lacks = (height: number) => !this.#covering(source, { height, strict }, question.at);
       const hasFailed = !source.open && !source.newest;
       if (isDue(source, mirror) || hasFailed || wanted.some(lacks)) {
         this.#noteAsked(source, question);
-        source.open = { question, done: this.#putAside(mirror, question, place >= kept, againAt) };
+        source.open = { question, done: this.#putAside(mirror, question, question.attempts) };
       } else if (!source.open) this.#machine.answer(question.hearing, mirror, source.newest);
     });
     if (this.#sources.some(({ open }) => open)) this.#listened.listen(() => this.#goOn());
@@ -353,10 +396,13 @@ export class Hearings {
 
   /** Follows a beat or an answer. The next hearing begins at once, if reads of a retired committee's time need it. */
   #goOn(): void {
-    const [now, retries] = [this.#listened.now(), this.#retries];
-    this.#retries = retries.filter(({ at }) => at > now);
-    for (const { at, put } of retries) if (at <= now) put();
-    if (this.#retries.length === 0 && !this.#sources.some(({ open }) => open)) this.#listened.rest();
+    const now = this.#listened.now();
+    this.#sources.forEach(({ asked }, mirror) => {
+      for (const question of asked)
+        if (now >= (question.attempts?.nextAt ?? Infinity)) this.#putAgain(mirror, question);
+    });
+    const isBusy = ({ open, asked }: Source) => open || asked.some(({ attempts }) => attempts?.nextAt !== undefined);
+    if (!this.#sources.some(isBusy)) this.#listened.rest();
     if (this.#machine.isOver(this.#machine.begun, this.#listened.now())) {
       const isHeard = (height: number) => this.#hearingFor({ height }, this.#clock.now()) <= this.#machine.begun;
       for (const height of this.#wanted) if (!this.hasSuccessor(height) || isHeard(height)) this.#wanted.delete(height);
@@ -391,7 +437,7 @@ export class Hearings {
    * Puts a hearing's question for as long as that teaches something, and tells the machine how it has ended. A server
    * that has failed is asked again even if no call is waiting, since the hearing will cover later calls too.
    */
-  async #putAside(mirror: number, question: Question, once: boolean, againAt: number[]): Promise<void> {
+  async #putAside(mirror: number, question: Question, attempts: Attempts): Promise<void> {
     const [source, ended] = [this.#sources[mirror], new AbortController()];
     const expire = () => {
       if (source.checking === 0 && this.#listened.now() - source.taughtAt >= QUESTION_TIMEOUT) ended.abort();
@@ -399,7 +445,7 @@ export class Hearings {
     };
     let cancel = afterListening(QUESTION_TIMEOUT, expire);
     let [named, failure]: [string?, unknown?] = [];
-    await this.#put(mirror, question, ended.signal, once).then(
+    await this.#put(mirror, question, ended.signal, attempts.once).then(
       (answer) => (named = answer.named),
       (error) => (failure = error),
     );
@@ -407,14 +453,20 @@ export class Hearings {
     const isNewest = source.open?.question === question;
     if (isNewest) [source.open, source.newest] = [undefined, named];
     this.#machine.answer(isNewest ? this.#machine.begun : question.hearing, mirror, named);
-    const at = againAt.find((at) => at > this.#listened.now());
-    const put = () => {
-      const done = this.#putAside(mirror, question, once, againAt);
-      source.open ??= { question, done };
-    };
-    if (!named && at !== undefined) this.#retries.push({ at, put });
+    if (named) delete question.attempts;
+    else attempts.noteFailed(this.#listened.now());
     this.#goOn();
     if (failure && !ended.signal.aborted) this.servers.report(mirror, failure as TallyglassError);
+  }
+
+  /** The committee that the answer names counts for the newest hearing, unless that has its own question under way. */
+  #putAgain(mirror: number, question: Question): void {
+    const { attempts } = question;
+    if (!attempts || attempts.underWay) return;
+    attempts.notePut((this.#askedAt = this.#listened.now()));
+    const done = this.#putAside(mirror, question, attempts);
+    this.#sources[mirror].open ??= { question, done };
+    this.#listened.listen(() => this.#goOn());
   }
 
   /** Returns the committee that a server names as its newest, if any, and whether it has shown its whole lineage. */

@@ -132,15 +132,15 @@ export class Seals {
    * Retired keys may have pinned other certificates of the same headers. That is no conflict, since a resume can do the
    * same. The next block's first header says which the chain has kept, once that is confirmed.
    */
-  async confirm(round: Round, strict: boolean, signal?: AbortSignal): Promise<Round> {
+  async confirm(round: Round, calledAt: number, strict: boolean, signal?: AbortSignal): Promise<Round> {
     const { hearings } = this;
     const [height, place] = [hearings.heightOf(round.round), this.#epochOf(round.round) - this.#blockOf(round.round)];
     const { last } = await this.#find(height, ({ pinned }) => pinned[place] === round.proof.certificate, signal);
-    await hearings.verdict({ height, strict }, last, signal);
+    await hearings.verdict({ height, strict, calledAt }, last, signal);
     if (hearings.pins.versions(height).size === 1 || !hearings.hasSuccessor(height)) return round;
     hearings.expect({ height: height + 1, strict });
     const next = await this.#find(height + 1, () => true, signal);
-    await hearings.verdict({ height: height + 1, strict }, next.last, signal);
+    await hearings.verdict({ height: height + 1, strict, calledAt }, next.last, signal);
     const { pinned } = await this.#find(height, ({ certificates }) => certificates === next.before, signal);
     return this.chain.verifyRound(JSON.stringify({ ...round, proof: { ...round.proof, certificate: pinned[place] } }));
   }

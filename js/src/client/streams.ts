@@ -46,7 +46,6 @@ export class Streams {
     readonly verify: (body: Uint8Array) => Round,
   ) {
     servers.driver.config.period = chain.period;
-    hearings.isFollowing = () => this.#next > 0;
     servers.driver.onDial = (stream) => void this.#run(stream);
     servers.driver.onFetch = (stream, round) => void this.#fetch(stream, round);
   }
@@ -95,6 +94,7 @@ export class Streams {
   #want(round: number): void {
     clearTimeout(this.#idle);
     this.#next = round;
+    this.hearings.noteFollowing(round > 0);
     this.#spares = this.servers.inOrder().slice(0, KEPT_CONNECTIONS);
     this.servers.driver.step({ kind: "want", round });
     for (const { from, resolve } of this.#waiters) if (round === 0 || from >= round + NEAR) resolve();

@@ -1,0 +1,135 @@
+package client_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// wantNoForgery allows the true round. If the true lineage comes first, a thief is only a server that lies.
+func wantNoForgery(t *testing.T, r *beacon.Round, err error) {
+	t.Helper()
+	if err != nil || !slices.Equal(r.JSON(), changing().Open(r.Number).JSON()) {
+		wantConflict(t, err)
+	}
+}
+
+// comingBack is an honest mirror that is away until a test says when it returns.
+func comingBack(meanwhile server, roundTrip time.Duration) (s server, backIn func(time.Duration)) {
+	var back atomic.Pointer[time.Time]
+	good := slow(roundTrip, serving(changing(), 3))
+	return func(r *http.Request) (*http.Response, error) {
+		if at := back.Load(); at == nil || time.Now().Before(*at) {
+			return meanwhile(r)
+		}
+		return good(r)
+	}, func(d time.Duration) { back.Store(new(time.Now().Add(d))) }
+}
+
+// withEachThief plays a case with one thief and with two. It passes the round, the thieves and a hearing's time.
+func withEachThief(t *testing.T, name string, play func(*testing.T, uint64, []server, time.Duration)) {
+	for count, bound := range map[int]time.Duration{1: 2500 * time.Millisecond, 2: 750 * time.Millisecond} {
+		for round, thief := range forgeries() {
+			bubble(t, fmt.Sprint(name, "/", count, " thieves/round ", round), func(t *testing.T) {
+				play(t, round, slices.Repeat([]server{thief}, count), bound)
+			})
+		}
+	}
+}
+
+func TestAFailureCoversNoLaterRead(t *testing.T) {
+	for _, later := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
+		withEachThief(t, later.String(), func(t *testing.T, round uint64, thieves []server, bound time.Duration) {
+			mirror, backIn := comingBack(dead, bound-step)
+			c := newClientOf(changing(), newFleet(append(thieves, mirror)...))
+			c.Get(t.Context(), round)
+			time.Sleep(later)
+			backIn(0)
+			r, err := c.Get(t.Context(), round)
+			wantNoForgery(t, r, err)
+		})
+	}
+}
+
+func TestALaterReadWithoutAMajorityHasTheWholePatience(t *testing.T) {
+	for how, meanwhile := range map[string]server{"dead": dead, "silent": silent} {
+		for round, thief := range forgeries() {
+			bubble(t, fmt.Sprint(how, "/round ", round), func(t *testing.T) {
+				mirror, backIn := comingBack(meanwhile, step)
+				c := newClientOf(changing(), newFleet(thief, mirror))
+				c.Get(t.Context(), round)
+				time.Sleep(time.Second)
+				backIn(2400 * time.Millisecond)
+				if how == "silent" {
+					backIn(0) // but the first request stays lost
+				}
+				r, err := c.Get(t.Context(), round)
+				wantNoForgery(t, r, err)
+			})
+		}
+	}
+}
+
+func TestAReadThatWentOnWithoutAMirrorMakesNoLaterWaitOnTime(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(25)
+		mirror, backIn := comingBack(dead, time.Second)
+		c := newClientOf(changing(), newFleet(serving(retired(), 0), mirror))
+		c.Get(t.Context(), 25)
+		time.Sleep(time.Second)
+		backIn(0)
+		r, err := c.Wait(t.Context(), 28)
+		wantNoForgery(t, r, err)
+	})
+}
+
+func TestAMirrorThatIsBackAsTheHearingEndsPreventsAForgery(t *testing.T) {
+	for _, early := range []time.Duration{step, 120 * time.Millisecond} {
+		withEachThief(t, early.String(), func(t *testing.T, round uint64, thieves []server, bound time.Duration) {
+			mirror, backIn := comingBack(always(503, nil), early)
+			backIn(bound - early)
+			r, err := newClientOf(changing(), newFleet(append(thieves, mirror)...)).Get(t.Context(), round)
+			wantNoForgery(t, r, err)
+		})
+	}
+}
+
+// The mirror fails two questions, of which only the second is about the forged block. It is back for the repetition
+// of the first.
+func TestAnAnswerToAnOlderQuestionIsNoSayOnANewBlock(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(25)
+		mirror, backIn := comingBack(dead, step)
+		backIn(450 * time.Millisecond)
+		chain := genesisOf(changing())
+		chaintest.Must(0, chain.VerifyLineage(changing().LineageJSON(1, false))) // so that only a pin covers the block
+		c := newFleet(forgeries()[1], mirror).clientOf(chain)
+		go c.Lookahead(t.Context())
+		time.Sleep(200 * time.Millisecond)
+		r, err := c.Get(t.Context(), 1)
+		wantNoForgery(t, r, err)
+	})
+}
+
+func TestADeadMirrorHoldsUpOnlyTheFirstReadThatHasAMajority(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(1)
+		f := newFleet(honest, honest, dead)
+		c := f.clientOf(genesisOf(network()))
+		chaintest.Must(c.Get(t.Context(), 1))
+		start, before := time.Now(), f.lineages.Load()
+		for range 40 {
+			time.Sleep(100 * time.Millisecond)
+			chaintest.Must(c.Get(t.Context(), 1))
+		}
+		if took, asked := time.Since(start), f.lineages.Load()-before; took > 4*time.Second || asked > 18 {
+			t.Errorf("4 s of reads took %v, and %d questions", took, asked)
+		}
+	})
+}
