@@ -17,6 +17,9 @@ const mostIssuers = 4
 // bounded cost. It is for one server, since the handshake does not name an IP address.
 func (c *Client) transportFor(to *url.URL) *http.Transport {
 	transport := c.transport.Clone()
+	if choose := transport.Proxy; choose != nil { // a dial would ask it without the port, which NO_PROXY may name
+		transport.Proxy = func(*http.Request) (*url.URL, error) { return choose(&http.Request{URL: to}) }
+	}
 	secure := transport.TLSClientConfig
 	// A proxy's certificate is not the server's, and gets the usual check.
 	if proxy := proxyFor(transport, to); proxy != nil && proxy.Scheme == "https" {

@@ -31,7 +31,13 @@ type connection struct {
 	idle           *time.Timer
 }
 
-func (c *connection) isFree() bool { return c.users < c.room }
+func (c *connection) isFree() bool { return c.users < c.room && !c.isDraining() }
+
+// isDraining reports whether an HTTP/2 server will take no more requests here, as after a GOAWAY.
+// The connection stays open for those that are under way, and a stream may be for a minute.
+func (c *connection) isDraining() bool {
+	return c.own != nil && c.room > 1 && c.own.Available() == 0 && c.own.InFlight() < c.room
+}
 
 func (c *connection) isClosed() bool { return c.own != nil && c.own.Err() != nil }
 

@@ -58,7 +58,15 @@ func (c *Client) open(ctx context.Context, server string, given spec.Copy) (*bea
 	return r, err
 }
 
-// fetchCopy reads a round from one mirror, beside its feed. That finds a stream that is stuck, or mends a lease.
+// fetchCopies reads rounds from one mirror, beside its feed. That finds a stream that is stuck, or mends a lease.
+func (c *Client) fetchCopies(mirror int, from uint64, count int) {
+	for round := from; round < from+uint64(count); round++ {
+		if round == from || c.feed.streamed(round) == nil {
+			go c.fetchCopy(mirror, round)
+		}
+	}
+}
+
 func (c *Client) fetchCopy(mirror int, round uint64) {
 	ctx := purpose{oneOff: true}.attach(context.Background())
 	body, err := c.fetch(ctx, c.servers[mirror], fmt.Sprint("/v1/rounds/", round), maxRound)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -124,6 +125,8 @@ func (c *Client) Register(ctx context.Context, claim []byte) (*beacon.Stamp, err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stamps, senders := make(chan *beacon.Stamp), make([]sender, len(c.servers))
+	var lookUps sync.WaitGroup
+	var unconfirmed atomic.Pointer[error]
 	step := time.NewTimer(0)
 	defer step.Stop()
 	for {
@@ -137,7 +140,11 @@ func (c *Client) Register(ctx context.Context, claim []byte) (*beacon.Stamp, err
 				}
 			}
 			step.Reset(pause)
-			go c.lookUp(ctx, id, stamps)
+			lookUps.Go(func() {
+				if err := c.lookUp(ctx, id, stamps); errors.Is(err, ErrUnconfirmed) && ctx.Err() != nil {
+					unconfirmed.Store(&err)
+				}
+			})
 		case stamp := <-stamps:
 			if stamp.Final {
 				return stamp, nil
@@ -150,21 +157,27 @@ func (c *Client) Register(ctx context.Context, claim []byte) (*beacon.Stamp, err
 		case <-c.lineage.stopped:
 			return nil, fmt.Errorf("cannot register the draw %v: %w", id, c.lineage.conflict())
 		case <-ctx.Done():
+			lookUps.Wait()
+			if why := unconfirmed.Load(); why != nil {
+				return nil, *why
+			}
 			return nil, fmt.Errorf("the draw %v has no stamp yet: %w", id, ctx.Err())
 		}
 	}
 }
 
 // lookUp passes a draw's stamp on, if it gets one.
-func (c *Client) lookUp(ctx context.Context, id beacon.DrawID, stamps chan<- *beacon.Stamp) {
+func (c *Client) lookUp(ctx context.Context, id beacon.DrawID, stamps chan<- *beacon.Stamp) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute) // or those that wait for confirmations would pile up
 	defer cancel()
-	if stamp, err := c.Stamp(ctx, id); err == nil {
+	stamp, err := c.Stamp(ctx, id)
+	if err == nil {
 		select {
 		case stamps <- stamp:
 		case <-ctx.Done():
 		}
 	}
+	return err
 }
 
 // A sender gives a claim to one server. A server that takes it may drop it, so each

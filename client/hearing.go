@@ -61,7 +61,9 @@ type hearings struct {
 	changed chan struct{}   // is closed and replaced when a verdict may have
 	blocks  map[uint64]*heardBlock
 	sweptAt time.Time
-	drawn   map[uint64]bool // the heights of the rounds that this client's stamps have named
+	drawn   map[uint64]bool // the rounds that this client's stamps have named
+
+	hasHearsay bool // a seal has come by datagram, which confirms nothing
 
 	// The client is on time until then. Only the second goes back to a hearing in which K showed their pins.
 	onTimeUntil, confirmedUntil time.Time
@@ -117,12 +119,15 @@ func (c *Client) needsPin(s subject) bool {
 	return s.height > 0 && (s.strict || c.hasSuccessor(s.height))
 }
 
+// asksForPins is false for a lone server that has confirmed each block by giving its seal. It needs the lock.
+func (c *Client) asksForPins() bool { return len(c.servers) > 1 || c.hearings.hasHearsay }
+
 // covers reports whether a question gives its server a say on a subject, at some time.
 func (c *Client) covers(q *question, s subject, at time.Time) bool {
 	if q == nil || at.Sub(q.at) >= c.span() {
 		return false
 	}
-	return len(c.servers) == 1 || slices.Contains(q.heights, s.height) || (s.height <= q.present && !c.needsPin(s))
+	return !c.asksForPins() || slices.Contains(q.heights, s.height) || (s.height <= q.present && !c.needsPin(s))
 }
 
 // covering returns the oldest of a server's questions that covers a subject, or nil. It needs the lock.

@@ -247,7 +247,7 @@ func TestTheRoundOfADrawWaitsForAMajorityToo(t *testing.T) {
 		stamp := chaintest.Must(c.Stamp(t.Context(), id))
 		f.replace(1, dead)
 		for _, other := range []uint64{4, 8} { // by which it forgets who has confirmed the stamp's block
-			time.Sleep(time.Hour)
+			time.Sleep(time.Minute)
 			chaintest.Must(c.Get(t.Context(), stamp.Round+other))
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -412,6 +412,37 @@ func TestCommitteesAreConfirmedInAHaltThatHasOutlastedTheSealedBlocks(t *testing
 		defer cancel()
 		if _, err := c.Committees(ctx); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestADrawHoldsUpNoOtherRoundOfItsBlock(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		_, id := claimOn(registrar(), "lotto", registrar().Due(1))
+		f := newFleet(lookingUp(), lookingUp())
+		c := f.clientOf(genesisOf(registrar()))
+		stamp := chaintest.Must(c.Stamp(t.Context(), id))
+		f.servers[1] = dead
+		for _, other := range []uint64{4, 8} { // by which it forgets who has confirmed the stamp's block
+			time.Sleep(time.Minute)
+			chaintest.Must(c.Get(t.Context(), stamp.Round+other))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), promised)
+		defer cancel()
+		if _, err := c.Get(ctx, (stamp.Round-1)^1+1); err != nil { // the other round of its epoch
+			t.Error(err)
+		}
+	})
+}
+
+func TestARegistrationThatLacksConfirmationsSaysSo(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		claim, _ := claimOn(registrar(), "lotto", registrar().Due(1))
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := newFleet(lookingUp(), dead).clientOf(genesisOf(registrar())).Register(ctx, claim.Bytes())
+		if !errors.Is(err, client.ErrUnconfirmed) || !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("it ended with %v", err)
 		}
 	})
 }

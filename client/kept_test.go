@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -103,5 +104,19 @@ func TestANextBlockThatRetiredKeysForgeIsAConflict(t *testing.T) {
 		forger := onSecondSeal(always(200, forged.JSON()), withOtherFirstSeal(n))
 		f := newFleet(forger, slow(100*time.Millisecond, serving(n, 1)))
 		wantConflict(t, errorOf(newClientOf(n, f).Get(t.Context(), 1)))
+	})
+}
+
+// The client has fetched the first block's seal before a resume replaces it.
+func TestASealThatAResumeHasReplacedGivesNoMoreRounds(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var resumed atomic.Bool
+		c := newFleet(func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/epochs/0/seal") && !resumed.Swap(true) {
+				return respond(200, network().OtherFirstSeal().JSON())
+			}
+			return honest(r)
+		}).client()
+		watch(t, c, 1, 5, step)
 	})
 }

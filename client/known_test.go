@@ -1,9 +1,13 @@
 package client_test
 
 import (
+	"context"
+	"errors"
+	"sync"
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
@@ -33,6 +37,65 @@ func TestHonestMirrorsThatAreAwayForAWholeHearingLetNoForgeryThrough(t *testing.
 	besideThieves(t, func(t *testing.T, round uint64, _ int, bound time.Duration, start startBeside) {
 		if _, err := start(bound+step).Get(t.Context(), round); err == nil {
 			t.Errorf("forged round %d was returned", round)
+		}
+	})
+}
+
+func TestMirrorsThatRestartBetweenTwoRoundsDelayNoLease(t *testing.T) {
+	if known.Bug(t, "CL3", `round 11 came \d+ms late`) {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		l := &lessors{head: current}
+		c, _ := onLeases(t, l)
+		l.started.Add(1)
+		watch(t, c, 11, 11, 250*time.Millisecond)
+	})
+}
+
+func TestABurstAtADistantMirrorIsAnswered(t *testing.T) {
+	if known.Bug(t, "G7", `too many requests`) {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(1000)
+		c := startMirrors(t, 1, slow(600*time.Millisecond, always(200, nil))).client() // which spares the checks
+		var reads sync.WaitGroup
+		for number := range uint64(250) {
+			reads.Go(func() {
+				if _, err := c.Transcript(t.Context(), 1+number); !errors.Is(err, beacon.ErrMalformed) {
+					t.Errorf("it was not answered: %v", err)
+				}
+			})
+		}
+		reads.Wait()
+	})
+}
+
+func TestHalfOfTheMirrorsCostAFirstReadLessThanASecond(t *testing.T) {
+	if known.Bug(t, "KB25", `it took 2\.5s`) {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(9)
+		began := time.Now()
+		r, err := newFleet(silent, honest).client().Get(t.Context(), 9)
+		if wantRound(t, 9, r, err); time.Since(began) >= time.Second {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+func TestOneGoodMirrorOfTwoGivesADraw(t *testing.T) {
+	if known.Bug(t, "KB13", `1 of 2 servers have`) {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		_, id := claimOn(registrar(), "lotto", registrar().Due(1))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := newFleet(lookingUp(), dead).clientOf(genesisOf(registrar())).Stamp(ctx, id); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -34,7 +34,8 @@ type holding struct {
 	prepared   uint64 // the newest round that it has prepared for
 	worksUntil time.Time
 	fetched    uint64 // the first round of the last fetch,
-	fetches    int    // and how often that has been asked for
+	fetches    int    // and how many there have been since one was answered
+	answered   bool   // openings have come since the last fetch
 	seal       *lease.SealFetch
 	height     uint64 // of that seal
 }
@@ -100,9 +101,10 @@ func (h *holding) renew(rank int) {
 
 // fetch asks for openings, unless datagrams have twice failed to bring them. Some networks drop only the long ones.
 func (h *holding) fetch(from uint64, count int) bool {
-	if from != h.fetched {
-		h.fetched, h.fetches = from, 0
+	if from != h.fetched && h.answered {
+		h.fetches = 0
 	}
+	h.fetched, h.answered = from, false
 	h.fetches++
 	h.ask(lease.Openings(from, count))
 	return h.fetches <= 2
@@ -136,6 +138,7 @@ func (h *holding) take(a *lease.Answer) {
 		h.seal = nil // so each ask costs one check at most
 	}
 	height := h.height
+	h.answered = h.answered || (ok && a.Kind == lease.KindOpenings)
 	f.mu.Unlock()
 
 	switch {

@@ -295,3 +295,30 @@ func TestADatagramConfirmsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestALoneMirrorConfirmsASealThatCameByDatagram(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := startMirrors(t, 1, offering(honest)).clientOf(reader(), (&lessors{head: current}).option(t), anyOne)
+		advanceTo(1)
+		watch(t, c, 2, 30, step)
+		advanceTo(45) // so it is no longer on time
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		r, err := c.Get(ctx, 33)
+		wantRound(t, 33, r, err)
+	})
+}
+
+func TestAGapThatDatagramsCannotMendIsReadAtOnce(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c, _ := onLeases(t, &lessors{change: func(a *lease.Answer) bool { return a.Kind == lease.KindOpenings },
+			head: func() uint64 {
+				if current() < 20 {
+					return min(10, current())
+				}
+				return current()
+			}})
+		watch(t, c, 11, 19, time.Minute)
+		watch(t, c, 20, 20, period)
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -75,6 +76,8 @@ type line struct {
 	client *Client
 	server int
 	calls  calls
+	// servesFiles says that it has refused something as a plain web server does, so it holds an export.
+	servesFiles atomic.Bool
 
 	mu              sync.Mutex
 	conns           []*connection
@@ -143,10 +146,10 @@ func (l *line) isBrief(t *turn) bool {
 	return t.oneOff || (t.kind == joint && l.forReads() < len(l.conns))
 }
 
-// forReads counts the connections that no stream fills.
+// forReads counts the connections that take requests, and that no stream fills.
 func (l *line) forReads() (count int) {
 	for _, conn := range l.conns {
-		if conn.streams < conn.room {
+		if conn.streams < conn.room && !conn.isDraining() {
 			count++
 		}
 	}
@@ -227,6 +230,8 @@ func (l *line) dialsDue(now time.Duration) int {
 	case slices.ContainsFunc(l.conns, (*connection).isFree):
 	case hasImpatient(&l.pressing):
 		return 1
+	case l.servesFiles.Load() && l.answeredAt >= l.dialledAt: // such a server may close after every answer
+		return max(0, min(l.reads.Len(), mostConnections-open))
 	case l.prompt && open > 0 && forBurst > 0 && now-l.reads.Front().Value.(*turn).since >= hedge:
 		l.prompt = false
 		return forBurst

@@ -96,6 +96,7 @@ func (c *Client) checkPins(height uint64) {
 func (c *Client) noteProved(server string, height uint64, pin spec.Header, seal *sealText) {
 	c.hearings.mu.Lock()
 	defer c.hearings.mu.Unlock()
+	c.hearings.hasHearsay = c.hearings.hasHearsay || server == nobody
 	c.prove(server, height, pin)
 	c.checkPins(height)
 	b := c.block(height)
@@ -134,7 +135,7 @@ func (c *Client) verdictOnRound(ctx context.Context, r *beacon.Round) error {
 	if err != nil {
 		return err
 	}
-	strict := c.isStrict(ctx, height)
+	strict := c.isStrict(ctx, r.Number)
 	if err := c.verdict(ctx, subject{height, seal.pin.Previous, strict}); err != nil {
 		return err
 	}
@@ -149,13 +150,25 @@ func (c *Client) verdictOnRound(ctx context.Context, r *beacon.Round) error {
 	return err
 }
 
-// keptSeal returns a seal unless retired keys may have pinned other certificates of its headers. That is no conflict,
-// since a resume can do the same. The next block's first header says which the chain has kept, once that is confirmed.
-func (c *Client) keptSeal(ctx context.Context, height uint64, seal *sealText, strict bool) (*sealText, error) {
+// isDisputed reports whether the chain may have kept other certificates of a seal's headers. Retired keys can pin such,
+// and so can a resume, which replaces a seal that the client may hold already. So that is no conflict.
+func (c *Client) isDisputed(height uint64, seal *sealText) bool {
+	refutes := func(next *sealText) bool { return next.before != seal.pin.Certificates }
+	if next := c.heldSeal(c.lastRoundOf(height + 1)); next != nil && refutes(next.sealText) {
+		return true
+	}
 	c.hearings.mu.Lock()
-	disputed := len(c.block(height).pinned) > 1 && c.hasSuccessor(height)
-	c.hearings.mu.Unlock()
-	if !disputed {
+	defer c.hearings.mu.Unlock()
+	if next := c.hearings.blocks[height+1]; next != nil && slices.ContainsFunc(next.seals, refutes) {
+		return true
+	}
+	return len(c.block(height).pinned) > 1 && c.hasSuccessor(height)
+}
+
+// keptSeal returns a seal unless it is disputed. The next block's first header then says which the chain has kept,
+// once that is confirmed.
+func (c *Client) keptSeal(ctx context.Context, height uint64, seal *sealText, strict bool) (*sealText, error) {
+	if !c.isDisputed(height, seal) {
 		return seal, nil
 	}
 	c.expect(strict, 0, height+1)
@@ -183,7 +196,7 @@ func (c *Client) verdictOnStamp(ctx context.Context, s *beacon.Stamp) error {
 	c.hearings.mu.Lock()
 	defer c.hearings.mu.Unlock()
 	if s.Round > 0 {
-		c.hearings.drawn[c.heightOf(s.Round)] = true
+		c.hearings.drawn[s.Round] = true
 	}
 	return nil
 }
@@ -191,8 +204,8 @@ func (c *Client) verdictOnStamp(ctx context.Context, s *beacon.Stamp) error {
 type watchingKey struct{}
 
 // isStrict reports whether a round must wait for K, as one that may decide a draw does. A watch must not stall.
-func (c *Client) isStrict(ctx context.Context, height uint64) bool {
+func (c *Client) isStrict(ctx context.Context, round uint64) bool {
 	c.hearings.mu.Lock()
 	defer c.hearings.mu.Unlock()
-	return c.strict || (c.hearings.drawn[height] && ctx.Value(watchingKey{}) == nil)
+	return c.strict || (c.hearings.drawn[round] && ctx.Value(watchingKey{}) == nil)
 }

@@ -24,7 +24,7 @@ const (
 func (c *Client) newQuestion(number uint64, wanted []uint64) *question {
 	now, round := c.hearings.clock.now(), c.present()
 	q := &question{hearing: number, at: now, began: c.clock.now(), present: c.heightOf(round)}
-	if len(c.servers) > 1 {
+	if c.asksForPins() {
 		last := min(c.heightOf(round+uint64(c.span()/c.chain.Period())+1), q.present+mostNear-3)
 		q.heights = slices.Concat(wanted, heightsFrom(c.heightOf(max(2, round)-2), last)) // the latest round may be behind
 		slices.Sort(q.heights)

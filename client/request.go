@@ -153,12 +153,16 @@ func (a *answer) refusal() ([]byte, error) {
 		return nil, fmt.Errorf("%w, %v", ErrWrongChain, *problem.Chain)
 	case response.StatusCode == http.StatusBadRequest:
 		return nil, fmt.Errorf("%w: %.200q", errBadRequest, problem.Detail)
-	case problem.Detail != "": // it is quoted, as it may reach a terminal
-		return nil, unavailable(fmt.Errorf("status %d, %.200q", response.StatusCode, problem.Detail))
-	case response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden:
-		return nil, noSuchFile{unavailable(fmt.Errorf("status %d", response.StatusCode))}
 	}
-	return nil, unavailable(fmt.Errorf("status %d", response.StatusCode))
+	err := unavailable(fmt.Errorf("status %d", response.StatusCode))
+	if problem.Detail != "" { // it is quoted, as it may reach a terminal
+		err = unavailable(fmt.Errorf("status %d, %.200q", response.StatusCode, problem.Detail))
+	}
+	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden {
+		a.line.servesFiles.Store(true)
+		return nil, noSuchFile{err}
+	}
+	return nil, err
 }
 
 // unavailable keeps only err's text, so that a server's timeout cannot be

@@ -92,6 +92,16 @@ type noSuchFile struct{ error }
 
 func (e noSuchFile) Unwrap() error { return e.error }
 
+// isNoFile reports whether a server has answered as web servers do for a missing file. Some give 400, or a page.
+func isNoFile(err error) bool {
+	return errors.As(err, new(noSuchFile)) || errors.Is(err, errBadRequest) || errors.Is(err, beacon.ErrMalformed)
+}
+
+// mayBeArchived reports whether a round's tile should be whole, and some server has no streams, as an export has none.
+func (c *Client) mayBeArchived(round uint64) bool {
+	return c.hasTile(round) && c.feed.held(round) == nil && isNoFile(c.feed.failures())
+}
+
 // fromArchive is for a round that no server has given singly, though one may have an export with its tile.
 func (c *Client) fromArchive(ctx context.Context, round uint64, refusals error) (*beacon.Round, error) {
 	number := c.chain.TileOf(round)

@@ -82,13 +82,13 @@ func (c *Client) hear(ctx context.Context, round uint64) *beacon.Round {
 				// This goes on through a halt, so that its end waits for no hearing. But on leases
 				// each would cost a handshake with every mirror, so a single one is held when the halt is over.
 				if !c.feed.restsOnLeases() || !c.feed.seemsHalted(round) {
-					c.expect(c.isStrict(ctx, height), hearing.Patience+hedge, height)
+					c.expect(c.isStrict(ctx, round), hearing.Patience+hedge, height)
 				}
 			}
 			if untilLate := left + deliveryTime + time.Millisecond; untilLate > 0 {
 				pause = min(pause, untilLate)
 			}
-			if !delay.Sleep(ctx, pause) || (c.isBetterRead(round) && !c.feed.awaits(round)) {
+			if !delay.Sleep(ctx, pause) || (c.isBetterRead(round) && !c.feed.awaits(round)) || c.mayBeArchived(round) {
 				return
 			}
 		}

@@ -209,6 +209,15 @@ describe("a client", () => {
     assert.deepEqual(await client.get(1), JSON.parse(documents["/v1/rounds/1"]));
   });
 
+  test("gives no round by a seal that the next block refutes, though no server has shown another", async () => {
+    const server = { lineage: handovers, own: swapped() };
+    const client = network(server).client(3);
+    await client.get(1);
+    await client.get(6);
+    delete server.own["/v1/epochs/0/seal"]; // a cache still has the round
+    assert.deepEqual(await client.get(1), JSON.parse(documents["/v1/rounds/1"]));
+  });
+
   test("streams a round with its mirror's certificate, though it holds the seal that a resume replaced", async () => {
     const stream = GREETING + copyOf(documents["/v1/rounds/1"]);
     const server = { lineage: handovers, own: swapped() };

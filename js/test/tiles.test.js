@@ -35,6 +35,8 @@ const kinds = {
   old: forTiles(() => new Response("{}", { status: 404 })),
   archive: (path) => (path.endsWith("/tiles/1") ? honest(path) : new Response("<html>", { status: 404 })),
   bucket: (path) => (path.endsWith("/tiles/1") ? honest(path) : new Response("<Error/>", { status: 403 })),
+  strict: (path) => (path.endsWith("/tiles/1") ? honest(path) : new Response("", { status: 400 })),
+  site: (path) => (path.endsWith("/tiles/1") ? honest(path) : new Response("<html>")),
   empty: () => new Response("<html>", { status: 404 }),
   mute: () => new Promise(() => {}),
   silent: () => new Promise(() => {}),
@@ -153,9 +155,26 @@ test("a tile's rounds have their hearing", async () => {
 });
 
 test("single rounds are read from an export's files, at whichever server has their tile", async () => {
-  for (const names of [["archive"], ["bucket"], ["empty", "empty", "empty", "archive"]]) {
+  for (const names of [["archive"], ["bucket"], ["strict"], ["site"], ["empty", "empty", "empty", "archive"]]) {
     assert.deepEqual((await elapse(network(...names).client.get(125))).value, rounds[4]);
     assert.deepEqual((await elapse(network(...names).client.wait(126))).value, rounds[5]);
     assert.equal((await elapse(network(...names).client.get(5))).error.code, "unavailable");
   }
+});
+
+test("a wait for a coming round ends once an export has its tile", async () => {
+  const chain = chainFor(vector);
+  const behind = Date.now() - chain.due(238);
+  const fetch = async (address) => {
+    const { pathname } = new URL(address);
+    return pathname.endsWith("lineage") ? new Response(lineageOf([])) : kinds.archive(pathname);
+  };
+  const [client, stop] = [
+    new Client(chain, ["http://archive"], { fetch, now: () => Date.now() - behind }),
+    new AbortController(),
+  ];
+  setTimeout(() => stop.abort(new Error("it hangs")), 60_000);
+  const { value, error } = await elapse(client.wait(240, { signal: stop.signal }));
+  assert.ifError(error);
+  assert.deepEqual(value, rounds.at(-1));
 });

@@ -120,7 +120,9 @@ export class Client {
     this.#seals = new Seals(chain, this.#servers, this.#handovers, this.#hearings);
     this.#registry = new Registry(chain, this.#servers, this.#handovers, this.#hearings);
     const verify = (body: Uint8Array) => this.#verifyRound(body);
-    this.#streams = new Streams(chain, this.#servers, this.#hearings, this.#seals, verify);
+    this.#streams = new Streams(chain, this.#servers, this.#hearings, this.#seals, verify, (round) =>
+      this.#isTiled(round),
+    );
     this.#tiles = new Tiles(chain, this.#seals, (query, signal) => this.#ask(query, signal));
   }
 
@@ -561,7 +563,7 @@ export class Client {
 
   /** Whether a round must wait for its confirmations, as one that may decide a draw does. */
   #isStrict(round: number): boolean {
-    return this.#hearings.strict || this.#registry.isDrawn(this.#hearings.heightOf(round));
+    return this.#hearings.strict || this.#registry.isDrawn(round);
   }
 
   #confirm(round: Round, calledAt: number, signal?: AbortSignal, strict = this.#isStrict(round.round)): Promise<Round> {

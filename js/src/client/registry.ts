@@ -47,15 +47,15 @@ export class Registry {
     readonly hearings: Hearings,
   ) {}
 
-  /** Whether a height holds a round that one of this client's stamps has named. */
-  isDrawn(height: number): boolean {
-    return this.#drawn.has(height);
+  /** Whether one of this client's stamps has named a round. */
+  isDrawn(round: number): boolean {
+    return this.#drawn.has(round);
   }
 
   /** Waits until a verified stamp may leave. The round that it names will need as much. */
   async #confirm(stamp: Stamp, signal?: AbortSignal, onWait?: (why: TallyglassError) => void): Promise<Stamp> {
     await this.hearings.verdict({ height: stamp.height, strict: true }, pinOf(stamp).last, signal, onWait);
-    if (stamp.round) this.#drawn.add(this.hearings.heightOf(stamp.round));
+    if (stamp.round) this.#drawn.add(stamp.round);
     return stamp;
   }
 

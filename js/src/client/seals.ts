@@ -135,14 +135,22 @@ export class Seals {
   async confirm(round: Round, calledAt: number, strict: boolean, signal?: AbortSignal): Promise<Round> {
     const { hearings } = this;
     const [height, place] = [hearings.heightOf(round.round), this.#epochOf(round.round) - this.#blockOf(round.round)];
-    const { last } = await this.#find(height, ({ pinned }) => pinned[place] === round.proof.certificate, signal);
-    await hearings.verdict({ height, strict, calledAt }, last, signal);
-    if (hearings.pins.versions(height).size === 1 || !hearings.hasSuccessor(height)) return round;
+    const seal = await this.#find(height, ({ pinned }) => pinned[place] === round.proof.certificate, signal);
+    await hearings.verdict({ height, strict, calledAt }, seal.last, signal);
+    if (!this.#isDisputed(height, seal.certificates)) return round;
     hearings.expect({ height: height + 1, strict });
     const next = await this.#find(height + 1, () => true, signal);
     await hearings.verdict({ height: height + 1, strict, calledAt }, next.last, signal);
     const { pinned } = await this.#find(height, ({ certificates }) => certificates === next.before, signal);
     return this.chain.verifyRound(JSON.stringify({ ...round, proof: { ...round.proof, certificate: pinned[place] } }));
+  }
+
+  /** Whether the next block names other certificates than these, as after a resume, or retired keys may have chosen them. */
+  #isDisputed(height: number, certificates: string): boolean {
+    const { pins } = this.hearings;
+    const held = this.#texts.get(this.held((height + 1) * this.chain.lineage.params.roundsPerBlock)!);
+    if ([held, ...pins.versions(height + 1).values()].some((next) => next && next.before !== certificates)) return true;
+    return pins.versions(height).size > 1 && this.hearings.hasSuccessor(height);
   }
 
   /** A verified seal of a height that fits. It is fetched only if the client has had none. */

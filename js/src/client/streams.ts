@@ -12,6 +12,7 @@ import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
 import { isServers } from "./reads.js";
 import type { Seals } from "./seals.js";
 import type { Get, Servers } from "./servers.js";
+import { isNoFile } from "./tiles.js";
 
 /** How many rounds are kept for callers who are behind the streams, and how far ahead of them a caller may wait. */
 const NEAR = 32;
@@ -35,6 +36,8 @@ export class Streams {
   readonly #waiters = new Set<Waiter>();
   /** The mirrors to which a hearing has left a connection, until the machine has been told. */
   #spares: number[] = [];
+  /** The servers that have no streams, as an export has none. */
+  readonly #archives = new Set<number>();
   #idle?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -44,6 +47,8 @@ export class Streams {
     readonly seals: Seals,
     /** Verifies a round that has passed the seals' screen. */
     readonly verify: (body: Uint8Array) => Round,
+    /** Whether a round's tile should exist by now. */
+    readonly isTiled: (round: number) => boolean,
   ) {
     servers.driver.config.period = chain.period;
     servers.driver.onDial = (stream) => void this.#run(stream);
@@ -52,7 +57,12 @@ export class Streams {
 
   /** Whether the streams have given a round lately, or will soon come to it. */
   covers(round: number): boolean {
-    return this.#recent.has(round) || (this.#next > 0 && this.#next <= round && round < this.#next + NEAR);
+    const isNear = this.#next > 0 && this.#next <= round && round < this.#next + NEAR;
+    return this.#recent.has(round) || (isNear && !this.#mayBeArchived(round));
+  }
+
+  #mayBeArchived(round: number): boolean {
+    return this.#archives.size > 0 && this.isTiled(round);
   }
 
   /**
@@ -108,6 +118,8 @@ export class Streams {
     if (isServers(error)) {
       if (!closed.signal.aborted) this.servers.driver.step({ kind: "failed", mirror });
       this.servers.report(mirror, error);
+      if (isNoFile(error)) this.#archives.add(mirror);
+      for (const { round, resolve } of this.#waiters) if (this.#mayBeArchived(round)) resolve();
     } else if (!closed.signal.aborted) {
       for (const { reject } of this.#waiters) reject(error);
       this.#want(0);
@@ -143,6 +155,7 @@ export class Streams {
       let soonest = performance.now();
       const copies = await this.servers.openStream(mirror, path, events, closed.signal);
       this.#tell(stream, { kind: "spoke", mirror });
+      this.#archives.delete(mirror);
       for await (const copy of copies) {
         check(copy.round <= from, `it is round ${copy.round}, not ${from}`);
         const round = copy.round === from && (await this.#check(copy, get));

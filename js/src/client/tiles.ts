@@ -3,7 +3,7 @@
 import type { Chain } from "../beacon/chain.js";
 import { type Round, tryOpenings } from "../beacon/round.js";
 import { readTile } from "../beacon/tile.js";
-import { check, isLack, type ServerFailure } from "../errors.js";
+import { check, isLack, type TallyglassError } from "../errors.js";
 import { inSlices } from "../steps.js";
 import { orAbort } from "./http.js";
 import { isServers, type Query } from "./reads.js";
@@ -12,6 +12,10 @@ import type { Get } from "./servers.js";
 
 /** Fewer reads than this are not worth a tile's bytes. */
 const FEWEST = 8;
+
+/** A plain web server refuses a missing file with 404, and an object store with 403. Some give 400, or a page. */
+export const isNoFile = ({ status = 0, code }: TallyglassError) =>
+  [400, 403, 404].includes(status) || code === "malformed";
 
 /** The rounds of one tile that callers have asked for together. */
 interface Order {
@@ -65,11 +69,9 @@ export class Tiles {
 
   /**
    * A round that no server has given singly, if one has an export with its tile. Otherwise this throws their refusals.
-   * A plain web server refuses a round with 404, and an object store with 403.
    */
   async fromArchive(round: number, refusals: unknown, signal = new AbortController().signal): Promise<Round> {
-    const lacksFile = ({ error }: ServerFailure) => error.status === 404 || error.status === 403;
-    if (!isServers(refusals) || !refusals.failures.some(lacksFile)) throw refusals;
+    if (!isServers(refusals) || !refusals.failures.some(({ error }) => isNoFile(error))) throw refusals;
     const [found] = await this.read([round], signal, { thorough: true });
     if (!found) throw refusals;
     return found;

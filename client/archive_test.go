@@ -1,0 +1,77 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"path"
+	"sync"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/client"
+)
+
+var secondTile = sync.OnceValue(func() []byte { return network().Tile(1).Bytes() })
+
+// exported is a web server with two tiles. It closes each connection after one answer.
+func exported(missing int, page string) server {
+	files := map[string][]byte{"0": firstTile(), "1": secondTile()}
+	return func(r *http.Request) (*http.Response, error) {
+		response, _ := respond(missing, []byte(page))
+		if tile := files[path.Base(r.URL.Path)]; isTile(r) && tile != nil {
+			response, _ = respond(200, tile)
+		} else if isLineage(r) {
+			response, _ = respond(200, []byte(`{"handovers":[],"total":0,"pins":[""]}`))
+		}
+		response.Header = http.Header{"Connection": {"close"}}
+		return response, nil
+	}
+}
+
+func TestAnExportIsReadHoweverItsServerRefusesAMissingFile(t *testing.T) {
+	for status, page := range map[int]string{404: `{"detail":"Not Found"}`, 403: "", 400: "", 200: "<html>"} {
+		bubble(t, http.StatusText(status), func(t *testing.T) {
+			advanceTo(300)
+			r, err := newFleet(exported(status, page)).client().Get(t.Context(), 5)
+			wantRound(t, 5, r, err)
+		})
+	}
+}
+
+// The first read is so slow that the client tries streams too.
+func TestAWatchOnASlowExportGoesOnToTheNextTile(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(300)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*promised)
+		defer cancel()
+		next := uint64(116)
+		for r, err := range newFleet(slow(600*time.Millisecond, exported(404, ""))).client().Watch(ctx, next) {
+			if wantRound(t, next, r, err); next == 125 {
+				break
+			}
+			next++
+		}
+	})
+}
+
+func TestABurstAtAnExportThatClosesEachConnectionIsAnsweredInTime(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(300)
+		wantBurstInTime(t, startMirrors(t, 1, slow(50*time.Millisecond, exported(404, ""))).clientOf(reader()))
+	})
+}
+
+func wantBurstInTime(t *testing.T, c *client.Client) {
+	began := time.Now()
+	var reads sync.WaitGroup
+	for number := uint64(1); number <= 240; number += 6 {
+		reads.Go(func() {
+			if _, err := c.Get(t.Context(), number); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if reads.Wait(); time.Since(began) > promised {
+		t.Errorf("it took %v", time.Since(began))
+	}
+}
