@@ -79,6 +79,12 @@ paths:
                 said that there is no newer round, to this mirror or to one above it. A mirror that follows
                 another adds it to the age of its own news, and stops believing in a halt once that is 5 s old.
               schema: {type: string, pattern: "^[0-9]+ms$"}
+            Tallyglass-Followed:
+              description: |
+                Comes with a mirror's answer to `held`. It is the newest height that was agreed while that mirror
+                was in touch with the beacon, or 0. A member that starts does not take a mirror's word for where
+                the chain ends if the mirror has only caught up to there.
+              schema: {type: string, pattern: "^[0-9]+$"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Round"}

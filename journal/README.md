@@ -626,8 +626,10 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [XS3](bugs/XS3-forged-epoch-locks-the-stakes.md) | A forged epoch locked a raffle's stakes up | fixed | a tester |
 | [XS1](bugs/XS1-replayed-renewal.md) | A renewal that was carried out again made a member erase its keys | fixed | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
-| [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed in part | a tester |
+| [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |
+| [XK3](bugs/XK3-empty-mirrors-stall.md) | Empty mirrors that listed each other stalled for 45 s at their start | fixed | a tester |
+| [XK4](bugs/XK4-mirror-vouches-for-old-disks.md) | A mirror caught up from a restored member, and lifted the guard against old disks | fixed | a tester |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.

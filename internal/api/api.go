@@ -39,6 +39,9 @@ const (
 	// NewsAgeHeader comes with a mirror's latest round while the next is late. It gives [Config.NewsAge].
 	NewsAgeHeader = "Tallyglass-News-Age"
 
+	// FollowedHeader comes with the newest round that a mirror holds, and gives [Config.Followed].
+	FollowedHeader = "Tallyglass-Followed"
+
 	// LeasePortHeader comes with a compact stream, and gives [Config.LeasePort].
 	LeasePortHeader = "Tallyglass-Lease-Port"
 )
@@ -73,6 +76,8 @@ type Config struct {
 	NewsAge func() time.Duration
 	// Proved is the newest round that an upstream has proved to this mirror. It is out, whatever the clock says.
 	Proved func() uint64
+	// Followed is the newest height that was agreed while this mirror was in touch with the beacon, or 0.
+	Followed func() uint64
 
 	// Past is for a relay, whose store lacks it.
 	Past Past

@@ -37,6 +37,9 @@ func (s *server) getRound(req *request) error {
 		if !final && s.NewsAge != nil && !OnTime(s.Chain, number, s.Now()) {
 			caching += fmt.Sprintf("%s: %dms\r\n", NewsAgeHeader, s.NewsAge().Milliseconds())
 		}
+		if req.query.held && s.Followed != nil {
+			caching += fmt.Sprintf("%s: %d\r\n", FollowedHeader, s.Followed())
+		}
 		return s.sendRound(req, number, binary, caching)
 	}
 	wait, err := s.holdTime(number, req.query)

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/upstream"
@@ -13,7 +14,7 @@ import (
 const serversWait = 20 * time.Second
 
 // Behind reports whether a member's servers have shown that a height is decided, or may yet. It is true until one
-// that has caught up has answered, or all have. Call it once the member hears its peers,
+// has answered that has followed the chain to its end, or all have. Call it once the member hears its peers,
 // since its network may be down until then.
 //
 // If a quorum's disks are all restored by accident, no member is left to tell them so. They would
@@ -32,11 +33,17 @@ func (f *Fetcher) Behind(height uint64) bool {
 	return height < known || (f.awaitsServers() && (height == known || heard < len(f.Servers)))
 }
 
-// hasCaughtUp reports whether a server claims to hold the newest round, or to know that there is none yet.
-func (f *Fetcher) hasCaughtUp(ctx context.Context, s *upstream.Server) bool {
-	_, _, err := s.NewestHeld(ctx, f.Chain)
-	refusal, refused := errors.AsType[*upstream.Refusal](err)
-	return err == nil || (refused && refusal.NotYet)
+// vouchesThrough returns the greatest height at which a server's word that the chain ends there counts. ok is false if
+// there is none. A mirror that has only caught up may have done so from restored members, so it must have been in touch
+// while that block was agreed, or the one before: the last may have been on its way when all lost power.
+func (f *Fetcher) vouchesThrough(ctx context.Context, s *upstream.Server) (height uint64, ok bool) {
+	followed, says, err := s.Followed(ctx, f.Chain)
+	if refusal, refused := errors.AsType[*upstream.Refusal](err); refused && refusal.NotYet {
+		return math.MaxUint64, f.Hearings.Now().Before(f.Chain.Due(1))
+	} else if err != nil || !says {
+		return math.MaxUint64, err == nil
+	}
+	return followed + 1, followed > 0
 }
 
 // HoldsUp reports whether the servers are why a member that has heard its peers does not vote yet.

@@ -9,8 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
@@ -107,4 +109,38 @@ func TestAServerThatIsCatchingUpEndsNoWaitForTheOthers(t *testing.T) {
 			t.Error("it waits, though every server has answered")
 		}
 	})
+}
+
+// The member is back at height 5, and so is the one mirror that answers. The other may have newer blocks.
+func TestAMirrorThatHasOnlyCaughtUpEndsNoWaitForTheOthers(t *testing.T) {
+	for followed, counts := range map[uint64]bool{0: false, 3: false, 4: true, 5: true} {
+		mirror := apitest.Start(t, func(c *api.Config) { c.Followed = func() uint64 { return followed } })
+		mirror.Open(16)
+		if level := weigh(t, mirror); level != counts {
+			t.Errorf("a mirror that has followed height %d of 5 counts: %v", followed, level)
+		}
+	}
+}
+
+// Members may have been restored to snapshots from before the first round.
+func TestAMirrorWithNoRoundCountsOnlyUntilOneIsDue(t *testing.T) {
+	mirror := apitest.Start(t)
+	if !weigh(t, mirror) {
+		t.Error("a new chain waits for all of its mirrors")
+	}
+	if mirror.SetClock(apitest.Network().Due(1)); weigh(t, mirror) {
+		t.Error("it counts, though another may hold rounds")
+	}
+}
+
+// weigh reports whether a mirror's answer lets a member vote while its other one is away.
+func weigh(t *testing.T, mirror *apitest.Server) bool {
+	chain := apitest.Network().AtGenesis()
+	s := chaintest.Must(store.OpenMember(t.TempDir(), t.TempDir(), chain, apitest.Quiet))
+	defer s.Close()
+	servers := []*upstream.Server{chaintest.Must(upstream.New(mirror.URL))}
+	f := New(Config{Chain: chain, Store: s, Servers: servers, Member: idleMember{}, Log: apitest.Quiet})
+	defer f.Hearings.Close()
+	f.Hearings.Now = mirror.Now
+	return chaintest.Must(f.copyAndWeigh(t.Context(), servers[0]))
 }

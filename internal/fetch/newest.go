@@ -137,9 +137,19 @@ func (f *Fetcher) knownHeight() (height uint64) {
 }
 
 // Follow is [Fetcher.Run], and also copies each server's newest state once.
-// A member copies it again until the server has caught up.
+// A member copies it again until the server has followed the chain to its end.
 func (f *Fetcher) Follow(ctx context.Context) error {
 	return f.follow(ctx, func(*upstream.Server, error) {})
+}
+
+// copyAndWeigh is [Fetcher.CopyNewest], and reports whether the server need not be asked again.
+func (f *Fetcher) copyAndWeigh(ctx context.Context, s *upstream.Server) (level bool, err error) {
+	if f.Member == nil {
+		return true, f.CopyNewest(ctx, s)
+	}
+	through, vouches := f.vouchesThrough(ctx, s) // first, so that the copy is of a server that has caught up
+	err = f.CopyNewest(ctx, s)
+	return vouches && f.knownHeight() <= through, err
 }
 
 // follow tells observe how each try to copy a server's newest state has ended.
@@ -151,8 +161,7 @@ func (f *Fetcher) follow(ctx context.Context, observe func(*upstream.Server, err
 			backoff := delay.Backoff{Min: upstream.MinPause, Max: outageWait}
 			var lags int32
 			for {
-				level := f.Member == nil || f.hasCaughtUp(ctx, s)
-				err := f.CopyNewest(ctx, s)
+				level, err := f.copyAndWeigh(ctx, s)
 				if errors.As(err, new(history.StoreError)) {
 					return err
 				} else if err != nil && ctx.Err() == nil && !errors.Is(err, history.ErrUnproved) {

@@ -82,6 +82,7 @@ type mirror struct {
 
 	agreement agreement
 	marks     *marks
+	followed  followed
 
 	nextCheck  nextCheck
 	checks     singleflight.Group // honest upstreams send the same bytes
@@ -178,6 +179,9 @@ func (m *mirror) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := m.loadFollowed(); err != nil {
+		return err
+	}
 	m.Chain, m.newest.chain = chain, chain
 	m.store, err = store.Open(filepath.Join(m.Dir, "store"), chain, m.Log)
 	return err
@@ -251,6 +255,7 @@ func (m *mirror) run(stop context.Context) error {
 	group.Go(func() error { offpeak.ReturnMemory(ctx, m.Chain.Params, m.Now); return nil })
 	group.Go(func() error { return m.fetcher.Run(ctx) })
 	group.Go(func() error { return m.watch(ctx) })
+	group.Go(func() error { m.keepFollowed(ctx); return nil })
 	group.Go(func() error { return m.watchAgreement(ctx) })
 	return group.Wait()
 }
@@ -269,7 +274,7 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 		c.Past = m.past
 	}
 	if !m.retired() {
-		c.NewsAge, c.Proved, c.KeepsUp = m.newsAge, m.newest.Load, m.keepsUp
+		c.NewsAge, c.Proved, c.KeepsUp, c.Followed = m.newsAge, m.newest.Load, m.keepsUp, m.followed.height.Load
 	}
 	return m.Leases.serveWith(ctx, c)
 }
@@ -297,20 +302,29 @@ func (c Config) findChain(ctx context.Context) (*spec.Chain, error) {
 	return chain, durable.Replace(path, chain.Info(), 0o644)
 }
 
-// fetchChain asks the upstreams for the genesis until one gives it, unless the operator has.
+// fetchChain asks the upstreams for the genesis until one gives it, unless the operator has. Each is asked again
+// without regard to the others, since a mirror that lacks the genesis too keeps a request waiting.
 func (c Config) fetchChain(ctx context.Context) (*spec.Chain, error) {
-	chain := c.Chain
-	for tries := 0; chain == nil; tries++ {
-		var err error
-		chain, err = upstream.FindChain(ctx, c.Upstreams, c.Hash)
-		if err != nil && tries%120 == 4 {
-			c.Log.Warn("no upstream gives this chain's genesis; check --chain and the URLs", "error", err)
-		}
-		if err != nil && !delay.Sleep(ctx, 250*time.Millisecond) {
-			return nil, ctx.Err()
+	if c.Chain != nil {
+		return c.Chain, nil
+	}
+	const pause, quietTries = 250 * time.Millisecond, 8
+	reminder := rate.Sometimes{Interval: remindEvery}
+	insist := func(ctx context.Context, s *upstream.Server) (*spec.Chain, error) {
+		for tries := 1; ; tries++ {
+			chain, err := s.Chain(ctx, c.Hash)
+			if err == nil || !delay.Sleep(ctx, pause) {
+				return chain, err
+			} else if tries >= quietTries {
+				reminder.Do(func() {
+					c.Log.Warn("no upstream gives this chain's genesis; check --chain and the URLs",
+						"upstream", s.URL, "error", err)
+				})
+			}
 		}
 	}
-	return chain, nil
+	chain, _, err := upstream.First(ctx, c.Upstreams, 0, pause, insist, nil)
+	return chain, err
 }
 
 // oldestShares goes by the newest round, so that a wrong clock deletes nothing.

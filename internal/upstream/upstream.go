@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -187,12 +188,26 @@ func (s *Server) round(ctx context.Context, c *spec.Chain, path string) (*spec.R
 	return r, c.Reaches(r.Proof.Header)
 }
 
+const newestHeld = "rounds/latest?held=true"
+
 // NewestHeld is Latest for a mirror. A server answers it even if it may have served a later round before
 // it restarted. age is how old the server's news is that no round is newer.
 func (s Server) NewestHeld(ctx context.Context, c *spec.Chain) (r *spec.Round, age time.Duration, err error) {
 	s.onHeader = func(h http.Header) { age, _ = time.ParseDuration(h.Get(api.NewsAgeHeader)) } // a member sends none
-	r, err = s.round(ctx, c, "rounds/latest?held=true")
+	r, err = s.round(ctx, c, newestHeld)
 	return r, max(0, age), err
+}
+
+// Followed returns the newest height that was agreed while a mirror was in touch with the beacon. It fails as
+// [Server.NewestHeld] does. Members, and mirrors of earlier releases, do not say.
+func (s Server) Followed(ctx context.Context, c *spec.Chain) (height uint64, says bool, err error) {
+	var word string
+	s.onHeader = func(h http.Header) { word = h.Get(api.FollowedHeader) }
+	if _, err := s.round(ctx, c, newestHeld); err != nil || word == "" {
+		return 0, false, err
+	}
+	height, err = strconv.ParseUint(word, 10, 64)
+	return height, true, err
 }
 
 // Status returns a member's view of the beacon, which nothing can prove.

@@ -77,7 +77,7 @@ A devnet refuses the guard, since its mirrors lie in its members' folder.
 **Cost.** Every operator must name mirrors before upgrading, and a new chain needs one for its first block. A restarted member whose mirrors are all down abstains, though it sends its shares.
 A chain for draws takes three commands, and not two.
 
-**What is left.** A mirror that was restored too, or lies, and is the only one to answer, lets its member vote. So the guide says to name none that could be restored with the member.
+**What is left.** A mirror that was restored too, or lies, or [went down between the snapshots and the halt](XK4-mirror-vouches-for-old-disks.md), and is the only one to answer, lets its member vote. So the guide says to name none that could be restored with the member.
 
 **On real processes.** Four members went back to snapshots while their mirror was cut off. With the old wait of 20 s, round 32 got a second value. Now none votes until the mirror is back.
 

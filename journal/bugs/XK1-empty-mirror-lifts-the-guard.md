@@ -1,6 +1,6 @@
 # XK1: A mirror that was catching up lifted the guard against old disks
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAServerThatIsCatchingUpEndsNoWaitForTheOthers`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAServerThatIsCatchingUpEndsNoWaitForTheOthers`
 
 **How it showed.** Three real members of four returned on snapshots, each with four mirrors in `restore-from`. Only one mirror was up, on an empty disk, and it gave 503 for `latest`. The members voted, and round 84 got a second value (P1).
 
@@ -15,4 +15,6 @@
 
 **Cost.** One more request to each mirror, repeated until that has caught up.
 
-**What is left.** By reading, a mirror that has lost its own disk can catch up on the word of a restored member that it pins, and then lifts the guard. That is M1's remainder: no disk in reach knows better.
+**Replayed** on four real members and two mirrors: none voted while the mirror with the newer blocks was away.
+
+The tester also showed a fork with a mirror that had caught up from a restored member. That is [XK4](XK4-mirror-vouches-for-old-disks.md), which made this rule stricter.

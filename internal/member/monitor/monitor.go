@@ -356,7 +356,7 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 	case !m.Says.Votes && votes:
 		m.State = status.Abstaining
 		if member == seat.Self && mon.HeldUp() {
-			m.Detail = "it waits for the newest block of its restore-from mirror"
+			m.Detail = "it waits for a restore-from mirror that has followed the chain, or for all of them"
 		}
 	case m.Says.MissingRounds > 0:
 		m.State = status.Fetching
