@@ -616,7 +616,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB14](bugs/KB14-two-tips-after-a-resume.md) | After a resume, colluders can split the members between two tips | open | a review |
 | [KB28](bugs/KB28-resume-undoes-an-old-handover.md) | A resume can undo a handover during the upgrade from a16f3d4 | open | a review |
 | [NR1](bugs/NR1-long-period-restart.md) | With a long period, a restarted member gave 503 until the next round | fixed | a tester |
-| [NR2](bugs/NR2-hung-record-is-ok.md) | A member whose disk hangs during a vote is still called ok | fixed in part | a tester |
+| [NR2](bugs/NR2-hung-record-is-ok.md) | A member whose disk hangs during a vote is still called ok | fixed | a tester |
 | [NR3](bugs/NR3-late-firewall.md) | An address that answered 15 s late was not learned for five minutes | fixed | a tester |
 | [NR6](bugs/NR6-deleted-line.md) | A learned address was lost for good when its line left the list | fixed | a tester |
 | [DR6](bugs/DR6-contract-gives-a-second-value.md) | The contract gave a verified round a second value | fixed | a review |

@@ -61,8 +61,8 @@ func (s *Service) forget(height uint64) error {
 
 // forgetVotes makes the record one that was resumed at a height, whatever it was before.
 func (s *signer) forgetVotes(height uint64) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.lock()
+	defer s.unlock()
 	h := &s.held
 	if !h.exists {
 		defer s.lockFile()()

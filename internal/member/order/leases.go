@@ -67,8 +67,8 @@ func (h signerState) neededTurn() uint32 {
 
 // markWitnessed follows q − 1 answers to the record's newest intent.
 func (s *signer) markWitnessed() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.lock()
+	defer s.unlock()
 	l := &s.held.lease
 	l.witnessed = true
 	if l.drawn {
@@ -78,8 +78,8 @@ func (s *signer) markWitnessed() {
 
 // renewIntent draws a new mark, if the last one is witnessed and does not let all of the record's ballots leave.
 func (s *signer) renewIntent() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.lock()
+	defer s.unlock()
 	h := &s.held
 	lock, locked := recorded(h.Lock)
 	enough := h.lease.drawn && h.neededTurn() == h.Leased && (!locked || h.mayLeave(lock.Ballot))
@@ -94,8 +94,8 @@ func (s *signer) renewIntent() error {
 
 // release gives out the ballots that were withheld, and may leave now.
 func (s *signer) release() (free []wire.Vote) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.lock()
+	defer s.unlock()
 	h := &s.held
 	h.lease.withheld = slices.DeleteFunc(slices.Clone(h.lease.withheld), func(v wire.Vote) bool {
 		leaves := h.failed == nil && h.mayLeave(v.Ballot)
