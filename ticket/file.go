@@ -21,8 +21,9 @@ const fullSize = 256 << 20
 
 // A file saves the draws of an open batch. Its first failed write is its last: the batch ends at what was saved.
 type file struct {
-	draws *draw.Batch
-	path  string
+	folder *folder
+	draws  *draw.Batch
+	path   string
 
 	mu      sync.Mutex
 	saved   int           // how many draws are on the disk
@@ -65,7 +66,7 @@ func (f *file) mend() {
 	}
 	var whole bytes.Buffer
 	f.draws.First(f.saved).Save(&whole, 0)
-	if err := durable.ReplaceShared(f.path, &whole, 0o600); err != nil {
+	if err := writeWhole(f.path, whole.Bytes()); err != nil {
 		slog.Warn("a batch's file has been shortened, and cannot be written again", "why", err)
 	}
 }
@@ -108,6 +109,9 @@ func (f *file) write(from int, offset int64) {
 }
 
 func (f *file) append(from int, offset int64) (saved int, size int64, _ error) {
+	if err := f.folder.lock.check(); err != nil {
+		return 0, 0, err
+	}
 	flags := os.O_WRONLY
 	if from == 0 {
 		flags |= os.O_CREATE
@@ -127,6 +131,9 @@ func (f *file) append(from int, offset int64) (saved int, size int64, _ error) {
 	if err == nil && from == 0 {
 		err = durable.Flush(filepath.Dir(f.path))
 	}
+	if err == nil && from == 0 {
+		f.folder.addSpare(f.draws.ID(), f.path)
+	}
 	size, _ = out.Seek(0, io.SeekCurrent)
 	return saved, size, err
 }
@@ -134,6 +141,7 @@ func (f *file) append(from int, offset int64) (saved int, size int64, _ error) {
 // takeBack removes what a failed write has left, which needs no room on the disk.
 func (f *file) takeBack(size int64) error {
 	if size == 0 {
+		_ = os.Remove(f.folder.pathOf(spareDir, f.draws.ID())) // there is one if the write was only too slow
 		return os.Remove(f.path)
 	} else if info, err := os.Stat(f.path); err != nil || info.Size() < size {
 		return err

@@ -8,43 +8,40 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"syscall"
 	"time"
 
-	"github.com/gofrs/flock"
 	"golang.org/x/sync/singleflight"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
-	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
-// A batch's file moves from one folder to the other when its ID has a final stamp.
-const waitingDir, retiredDir, batchSuffix, minuteLayout = "waiting", "done", ".jsonl", "20060102-1504"
+// A batch is in waitingDir until its ID has a final stamp, and in retiredDir from then on. A backup that runs
+// meanwhile may find it in neither, so its first file has a second name in spareDir, which outlasts the move.
+const waitingDir, retiredDir, spareDir = "waiting", "done", "spare"
+
+const batchSuffix, minuteLayout = ".jsonl", "20060102-1504"
 
 // batchName also fits the names that programs give to a second copy of a file.
 var batchName = regexp.MustCompile(`(\d{8}-\d{4})-([0-9a-f]{40})`)
 
-const (
-	// lockWait lets the last owner's process finish ending.
-	lockWait = 2 * time.Second
-	// oldLease is how long a Node office of an earlier release holds its lock, which is a folder, without touching it.
-	oldLease = 10 * time.Second
-)
+// spareTime is how long a retired batch keeps its spare, and so how long copying the folder may take.
+const spareTime = 7 * 24 * time.Hour
 
 // A folder holds an office's batches.
 type folder struct {
 	dir       string
 	organiser *draw.Organiser
 	chain     beacon.Hash
-	lock      *flock.Flock
+	lock      *folderLock
 	reads     singleflight.Group
 }
 
@@ -59,31 +56,21 @@ func openFolder(ctx context.Context, dir string, organiser *draw.Organiser, chai
 	if dir == "" {
 		return nil, errors.New("an office needs a folder for its batches")
 	}
-	f := &folder{dir: dir, organiser: organiser, chain: chain, lock: flock.New(filepath.Join(dir, "lock"))}
-	err := errors.Join(durable.MkdirAll(filepath.Join(dir, waitingDir)), durable.MkdirAll(filepath.Join(dir, retiredDir)))
-	if err != nil {
-		return nil, err
-	}
-	taken := fmt.Errorf("another office is using %s", dir)
-	if old, err := os.Stat(f.lock.Path()); err == nil && old.IsDir() {
-		if !delay.Sleep(ctx, min(oldLease, oldLease-time.Since(old.ModTime()))) {
-			return nil, ctx.Err()
-		} else if now, err := os.Stat(f.lock.Path()); err == nil && !now.ModTime().Equal(old.ModTime()) {
-			return nil, taken
+	for _, name := range []string{waitingDir, retiredDir} {
+		if err := durable.MkdirAll(filepath.Join(dir, name)); err != nil {
+			return nil, err
 		}
-		_ = syscall.Rmdir(f.lock.Path()) // which spares the file of an office that has come first
 	}
-	waiting, cancel := context.WithTimeout(ctx, lockWait)
-	defer cancel()
-	_, err = f.lock.TryLockContext(waiting, lockWait/20)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, taken
-	}
-	return f, err
+	lock, err := lockFolder(ctx, dir)
+	return &folder{dir: dir, organiser: organiser, chain: chain, lock: lock}, err
 }
 
 func (f *folder) pathOf(dir string, id beacon.DrawID) string {
-	return filepath.Join(f.dir, dir, fmt.Sprintf("%s-%x%s", id.Closes().Format(minuteLayout), id[4:], batchSuffix))
+	name := fmt.Sprintf("%s-%x%s", id.Closes().Format(minuteLayout), id[4:], batchSuffix)
+	if dir == spareDir {
+		name += ".spare" // so that a program which reads every .jsonl counts no sale twice
+	}
+	return filepath.Join(f.dir, dir, name)
 }
 
 func idIn(name string) (id beacon.DrawID, ok bool) {
@@ -98,7 +85,15 @@ func idIn(name string) (id beacon.DrawID, ok bool) {
 }
 
 func (f *folder) begin(draws *draw.Batch) *file {
-	return &file{draws: draws, path: f.pathOf(waitingDir, draws.ID())}
+	return &file{folder: f, draws: draws, path: f.pathOf(waitingDir, draws.ID())}
+}
+
+// addSpare gives a batch's file its second name. No sale depends on that, since some file systems have no links.
+func (f *folder) addSpare(id beacon.DrawID, path string) {
+	err := cmp.Or(os.MkdirAll(filepath.Join(f.dir, spareDir), 0o700), os.Link(path, f.pathOf(spareDir, id)))
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		slog.Warn("a backup that is made while the office runs may miss a batch", "why", err)
+	}
 }
 
 // waiting returns the files of each batch that may have no stamp yet.
@@ -114,19 +109,14 @@ func (f *folder) waiting() (map[beacon.DrawID][]string, error) {
 }
 
 // read returns a batch's copies, of which the first has the most draws. It fails if none has any.
-func (f *folder) read(id beacon.DrawID) (copies []batchCopy, _ error) {
+func (f *folder) read(id beacon.DrawID) ([]batchCopy, error) {
 	waiting, err := f.waiting()
-	for _, path := range append([]string{f.pathOf(retiredDir, id)}, waiting[id]...) {
-		draws, err := f.readFile(id, path)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if _, hasPath := err.(*fs.PathError); err != nil && !hasPath {
-			err = &fs.PathError{Op: "read", Path: path, Err: err}
+	paths := slices.Concat([]string{f.pathOf(retiredDir, id)}, waiting[id], []string{f.pathOf(spareDir, id)})
+	copies := f.readCopies(id, paths)
+	for _, c := range copies {
+		if c.err != nil && !errors.Is(c.err, draw.ErrNoDraws) { // which a crash in the first write leaves
+			slog.Warn("a batch's file cannot be read whole", "why", c.err)
 		}
-		if err != nil && !errors.Is(err, draw.ErrNoDraws) { // which a crash in the first write leaves
-			slog.Warn("a batch's file cannot be read whole", "why", err)
-		}
-		copies = append(copies, batchCopy{path, draws, err})
 	}
 	slices.SortStableFunc(copies, func(a, b batchCopy) int { return cmp.Compare(b.worth(), a.worth()) })
 	if len(copies) == 0 {
@@ -155,37 +145,89 @@ func (c batchCopy) worth() int {
 	return 2 * c.draws.Len()
 }
 
-func (f *folder) readFile(id beacon.DrawID, path string) (*draw.Batch, error) {
-	in, err := os.Open(path)
-	if err != nil {
-		return nil, err
+// readCopies passes over files that are missing, or the same as an earlier one.
+func (f *folder) readCopies(id beacon.DrawID, paths []string) (copies []batchCopy) {
+	var texts [][]byte
+	var unread []batchCopy
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err == nil && path != f.pathOf(retiredDir, id) {
+			err = durable.Flush(path) // or a power cut could take back lines that the claim counts
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			unread = append(unread, batchCopy{path: path, err: err})
+		} else if err == nil && !slices.ContainsFunc(texts, func(other []byte) bool { return bytes.Equal(text, other) }) {
+			copies, texts = append(copies, batchCopy{path: path}), append(texts, text)
+		}
 	}
-	defer in.Close()
-	if path != f.pathOf(retiredDir, id) {
-		err = durable.Flush(path) // or a power cut could take back lines that the claim counts
+	for i, text := range texts {
+		draws, err := f.parse(id, nil, text)
+		if err != nil {
+			copies[i].err = &fs.PathError{Op: "read", Path: copies[i].path, Err: err}
+		}
+		for _, other := range texts {
+			if draws == nil { // its head may be damaged, and each draw's check shows whether another is the right one
+				draws, _ = f.parse(id, other[:bytes.IndexByte(other, '\n')+1], text)
+			}
+		}
+		copies[i].draws = draws
 	}
-	if err != nil {
-		return nil, err
-	}
-	draws, err := f.organiser.ReadBatch(f.chain, in)
+	return append(unread, copies...)
+}
+
+// parse reads a file's text as if start were written over its first bytes.
+func (f *folder) parse(id beacon.DrawID, start, text []byte) (*draw.Batch, error) {
+	rest := text[min(len(start), len(text)):]
+	draws, err := f.organiser.ReadBatch(f.chain, io.MultiReader(bytes.NewReader(start), bytes.NewReader(rest)))
 	if draws != nil && draws.ID() != id {
 		return nil, errors.New("it holds another batch than its name says")
 	}
 	return draws, err
 }
 
-// retire replaces no file, and removes one only if the retired copy begins with all of its bytes.
+// retire replaces no file. It makes a copy, since a restore that writes over the spare must not reach the retired one.
 // It may fail or be undone by a crash. A file serves as well where it is, and the next run tries again.
 func (f *folder) retire(id beacon.DrawID, path string) {
 	retired := f.pathOf(retiredDir, id)
 	if _, err := os.Lstat(retired); errors.Is(err, fs.ErrNotExist) {
-		_ = os.Rename(path, retired)
+		f.dropOldSpares()
+		if text, err := os.ReadFile(path); err == nil {
+			_ = writeWhole(retired, text)
+		}
 	}
 	waiting, _ := f.waiting()
 	for _, path := range waiting[id] {
-		kept, _ := os.ReadFile(retired)
-		if spare, err := os.ReadFile(path); err == nil && bytes.HasPrefix(kept, spare) && durable.Flush(retired) == nil {
-			_ = os.Remove(path)
+		f.drop(id, path)
+	}
+}
+
+func (f *folder) dropOldSpares() {
+	entries, _ := os.ReadDir(filepath.Join(f.dir, spareDir))
+	for _, entry := range entries { // oldest first
+		id, ok := idIn(entry.Name())
+		if !ok {
+			continue
+		} else if time.Since(id.Closes()) < spareTime {
+			return
+		} else if info, err := os.Stat(f.pathOf(retiredDir, id)); err == nil && time.Since(info.ModTime()) > spareTime {
+			f.drop(id, filepath.Join(f.dir, spareDir, entry.Name()))
 		}
 	}
+}
+
+// drop removes a file only if the retired copy begins with all of its bytes.
+func (f *folder) drop(id beacon.DrawID, path string) {
+	retired := f.pathOf(retiredDir, id)
+	kept, _ := os.ReadFile(retired)
+	if text, err := os.ReadFile(path); err == nil && bytes.HasPrefix(kept, text) && durable.Flush(retired) == nil {
+		_ = os.Remove(path)
+	}
+}
+
+// writeWhole also makes the file's folder, which somebody may have removed.
+func writeWhole(path string, text []byte) error {
+	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return durable.ReplaceShared(path, bytes.NewReader(text), 0o600)
 }

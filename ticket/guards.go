@@ -77,10 +77,13 @@ func (o *Office) askForPulse() {
 		round = stale.Round
 	}
 	o.mu.Lock()
-	defer o.mu.Unlock()
 	o.pulse.err, o.pulse.asking = err, nil
 	if round != nil {
 		o.pulse.round = round.Number
+	}
+	o.mu.Unlock()
+	if err == nil {
+		_, _ = o.client.Lookahead(ctx) // a motion may have changed it; the next pulse asks again
 	}
 }
 

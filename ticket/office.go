@@ -99,7 +99,7 @@ func (o *Office) Close() error {
 	if open != nil {
 		open.file.mend()
 	}
-	return o.folder.lock.Close()
+	return o.folder.lock.release()
 }
 
 // Submit returns the signed ticket for a plan, once that is on the disk. Calls at the same time share one write.

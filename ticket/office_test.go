@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -196,5 +199,31 @@ func TestOneCallerWhoLeavesEndsNoOthersWait(t *testing.T) {
 	}()
 	if got, err := s.get(t.Context(), t.Context(), 1, fetch); err != nil || *got != 7 {
 		t.Error(got, err)
+	}
+}
+
+func TestARunningOfficeLearnsANewLookahead(t *testing.T) {
+	t.Parallel()
+	network := chaintest.New(1, 4, spec.Params{StartMS: time.Now().Add(-10 * time.Minute).UnixMilli(), PeriodMS: 60_000,
+		RoundsPerEpoch: 1, EpochsPerBlock: 1, LookaheadMS: 240_000})
+	motion := network.Move(nil, nil)
+	motion.LookaheadMS = 600_000
+	network.Change(5, spec.Changes{Motion: network.Approve(motion)})
+	before, stop := apitest.Live(network, 1)
+	defer stop()
+	after, stop := apitest.Live(network, 100)
+	defer stop()
+	var mirror atomic.Pointer[url.URL]
+	mirror.Store(must(url.Parse(before)))
+	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(mirror.Load()) }})
+	defer front.Close()
+	c := must(client.Dial(t.Context(), beacon.Hash(network.Hash()), []string{front.URL}))
+	office := must(Open(t.Context(), c, draw.NewOrganiser(), t.TempDir()))
+	defer office.Close()
+	old := c.Chain().Lookahead()
+	mirror.Store(must(url.Parse(after)))
+	office.askForPulse()
+	if now := c.Chain().Lookahead(); old != 4*time.Minute || now != 10*time.Minute {
+		t.Errorf("the lookahead went from %v to %v", old, now)
 	}
 }

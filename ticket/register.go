@@ -151,17 +151,21 @@ func (o *Office) recall(id beacon.DrawID) (*batch, error) {
 	if err != nil {
 		return nil, err
 	}
+	isRetired := copies[0].path == o.folder.pathOf(retiredDir, id)
 	b := newBatch()
 	b.id, b.copies = id, copies
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.ctx.Err() != nil {
 		return nil, ErrClosed
-	} else if copies[0].path != o.folder.pathOf(retiredDir, id) {
+	} else if !isRetired {
 		o.await(b)
 	}
 	o.batches[id] = b
 	o.work.Go(func() {
+		if !isRetired {
+			o.folder.addSpare(id, copies[0].path)
+		}
 		claim, _ := copies[0].draws.Cut() // it is not empty
 		o.register(b, claim)
 	})
@@ -181,16 +185,16 @@ func (o *Office) register(b *batch, claim []byte) {
 		o.settle(b, nil, err)
 		return
 	} else if stamp.Claim == nil {
-		o.folder.retire(b.id, b.copies[0].path)
 		o.settle(b, nil, fmt.Errorf("%w: its organiser did not register it in time", ErrWithheld))
+		o.folder.retire(b.id, b.copies[0].path)
 		return
 	}
 	for _, c := range b.copies {
 		if c.draws == nil {
 			continue
 		} else if registered := c.draws.Registered(stamp); registered != nil {
-			o.folder.retire(b.id, c.path)
 			o.settle(b, registered, nil)
+			o.folder.retire(b.id, c.path)
 			return
 		}
 	}

@@ -104,7 +104,7 @@ test("a file that was shortened is written again, and two copies are joined", as
   t.mock.method(console, "warn", () => {});
   await folder.make();
   const batch = Batch.read(organiser, all.chain, Buffer.from(all.batch));
-  const file = new BatchFile(batch, folder.path("waiting", batch.claim));
+  const file = new BatchFile(batch, folder);
   const claim = async () => (await folder.read(batch.claim))[0].batch.cut();
   await file.save();
   truncateSync(file.path, 600);

@@ -4,6 +4,7 @@ import { utf8 } from "../bytes.js";
 import { orAbort } from "../client/http.js";
 import type { Batch } from "./batch.js";
 import { MAX_BATCH } from "./claims.js";
+import type { Folder } from "./folder.js";
 import { stalled } from "./guards.js";
 
 /** Has all of a file or a folder reach the disk. */
@@ -27,8 +28,12 @@ export class BatchFile {
 
   constructor(
     readonly batch: Batch,
-    readonly path: string,
+    readonly folder: Folder,
   ) {}
+
+  get path(): string {
+    return this.folder.path("waiting", this.batch.claim);
+  }
 
   get hasRoom(): boolean {
     return !this.#failure && this.batch.size < MAX_BATCH && this.#size < FULL_SIZE;
@@ -54,9 +59,12 @@ export class BatchFile {
   async mend(): Promise<void> {
     const size = this.#writing ? this.#size : await this.#sizeOnDisk();
     if (size >= this.#size) return;
-    await this.#append(utf8(this.batch.first(this.#saved).lines(0)).subarray(size), size).catch((error) =>
-      console.warn(`a batch's file has been shortened, and cannot be written again: ${error.message}`),
-    );
+    try {
+      await this.folder.make();
+      await this.#append(utf8(this.batch.first(this.#saved).lines(0)).subarray(size), size);
+    } catch (error) {
+      console.warn(`a batch's file has been shortened, and cannot be written again: ${(error as Error).message}`);
+    }
   }
 
   async #sizeOnDisk(): Promise<number> {
@@ -65,7 +73,12 @@ export class BatchFile {
 
   async #write(): Promise<void> {
     const [count, bytes] = [this.batch.size, utf8(this.batch.lines(this.#saved))];
-    await this.#append(bytes, this.#size).catch((error) => (this.#failure ??= error));
+    try {
+      await this.folder.hold?.check();
+      await this.#append(bytes, this.#size);
+    } catch (error) {
+      this.#failure ??= error;
+    }
     if (this.#failure) await this.#takeBack().catch(() => (this.#isLong = true));
     else [this.#saved, this.#size] = [count, this.#size + bytes.length];
   }
@@ -81,12 +94,17 @@ export class BatchFile {
     } finally {
       await file.close();
     }
-    if (at === 0) await sync(this.path.slice(0, this.path.lastIndexOf("/")));
+    if (at > 0) return;
+    await sync(this.path.slice(0, this.path.lastIndexOf("/")));
+    await this.folder.addSpare(this.batch.claim, this.path);
   }
 
   /** Removes what a failed write has left, which needs no room on the disk. */
   async #takeBack(): Promise<void> {
-    if (this.#size === 0) return rm(this.path);
+    if (this.#size === 0) {
+      await rm(this.folder.path("spare", this.batch.claim), { force: true });
+      return rm(this.path);
+    }
     if ((await lstat(this.path)).size < this.#size) return;
     await truncate(this.path, this.#size);
     await sync(this.path);

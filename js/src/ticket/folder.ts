@@ -1,15 +1,25 @@
 // Where an office keeps its batches. The files are the same as those of the Go package.
-import { lstat, mkdir, readdir, readFile, realpath, rename, rm } from "node:fs/promises";
-import { toHex, u32 } from "../bytes.js";
+import { copyFile, link, lstat, mkdir, readdir, readFile, realpath, rename, rm } from "node:fs/promises";
+import { concat, toHex, u32 } from "../bytes.js";
 import type { Organiser } from "../draw/organiser.js";
 import { malformed, TallyglassError, within } from "../errors.js";
 import { MINUTE } from "../registry/id.js";
 import { Batch } from "./batch.js";
 import { sync } from "./file.js";
+import { type FolderLock, lockFolder } from "./lock.js";
 import { idOf } from "./parts.js";
 
 /** It also fits the names that programs give to a second copy of a file. */
 const NAME = /(\d{4})(\d\d)(\d\d)-(\d\d)(\d\d)-([0-9a-f]{40})/;
+
+/** How long a retired batch keeps its spare, and so how long copying the folder may take. */
+const SPARE_TIME = 7 * 24 * 60 * MINUTE;
+
+function claimIn(name: string): { claim: string; closes: number } | undefined {
+  const [, year, month, day, hour, minute, digest] = NAME.exec(name) ?? [];
+  const closes = Date.parse(`${year}-${month}-${day}T${hour}:${minute}Z`);
+  return digest && closes >= 0 ? { claim: toHex(u32(closes / MINUTE)) + digest, closes } : undefined;
+}
 
 /** One file of a batch. A folder from a backup may have several, of any age. */
 export interface Copy {
@@ -27,9 +37,15 @@ export class NoDraws extends TallyglassError {}
 const worth = ({ batch, error }: Copy) => (batch ? 2 * batch.size - (error ? 1 : 0) : 0);
 
 const isMissing = (error: unknown) => (error as { code?: string }).code === "ENOENT";
+const namesIn = (dir: string) => readdir(dir).catch((error) => (isMissing(error) ? [] : Promise.reject(error)));
 
-/** A batch's file moves from `waiting` to `done` when its ID has a final stamp. */
+/**
+ * A batch is in `waiting` until its ID has a final stamp, and in `done` from then on. A backup that runs meanwhile may
+ * find it in neither, so its first file has a second name in `spare`, which outlasts the move.
+ */
 export class Folder {
+  hold?: FolderLock;
+
   constructor(
     readonly dir: string,
     readonly organiser: Organiser,
@@ -48,34 +64,34 @@ export class Folder {
     }
   }
 
+  async lock(signal?: AbortSignal): Promise<void> {
+    this.hold = await lockFolder(this.dir, signal);
+  }
+
+  /** Gives a batch's file its second name. No sale depends on that, since some file systems have no links. */
+  async addSpare(claim: string, path: string): Promise<void> {
+    try {
+      await mkdir(`${this.dir}/spare`, { recursive: true, mode: 0o700 });
+      await link(path, this.path("spare", claim));
+    } catch (error) {
+      const { code, message } = error as Error & { code?: string };
+      if (code !== "EEXIST") console.warn(`a backup that is made while the office runs may miss a batch: ${message}`);
+    }
+  }
+
   /** The files of each batch that may have no stamp yet. */
   async waiting(): Promise<Map<string, string[]>> {
     const paths = new Map<string, string[]>();
-    for (const name of await readdir(`${this.dir}/waiting`)) {
-      const [, year, month, day, hour, minute, digest] = NAME.exec(name) ?? [];
-      const time = Date.parse(`${year}-${month}-${day}T${hour}:${minute}Z`);
-      if (!digest || !(time >= 0)) continue;
-      const claim = toHex(u32(time / MINUTE)) + digest;
-      paths.set(claim, [...(paths.get(claim) ?? []), `${this.dir}/waiting/${name}`]);
+    for (const name of await namesIn(`${this.dir}/waiting`)) {
+      const claim = claimIn(name)?.claim;
+      if (claim) paths.set(claim, [...(paths.get(claim) ?? []), `${this.dir}/waiting/${name}`]);
     }
     return paths;
   }
 
   /** A batch's copies, of which the first has the most draws. It fails if there are only unreadable ones. */
   async read(claim: string): Promise<Copy[]> {
-    const [copies, retired]: [Copy[], string] = [[], this.path("done", claim)];
-    for (const path of [retired, ...((await this.waiting()).get(claim) ?? [])]) {
-      try {
-        if (path !== retired) await sync(path); // or a power cut could take back lines that the claim counts
-        const file = await readFile(path);
-        const batch = within(path, () => Batch.read(this.organiser, this.chain, file));
-        if (!batch) throw new NoDraws("malformed", `${path}: the file holds no draw of a batch`);
-        if (batch.claim !== claim) throw malformed(`${path}: it holds another batch than its name says`);
-        copies.push({ path, batch, error: batch.damage ? malformed(`${path}: ${batch.damage}`) : undefined });
-      } catch (error) {
-        if (!isMissing(error)) copies.push({ path, error: error as Error });
-      }
-    }
+    const copies = await this.#readCopies(claim);
     for (const { error } of copies) {
       if (error && !(error instanceof NoDraws)) console.warn(`a batch's file cannot be read whole: ${error.message}`);
     }
@@ -87,26 +103,83 @@ export class Folder {
     return [{ ...copies[0], batch }, ...copies];
   }
 
-  /**
-   * It replaces no file, and removes one only if the retired copy begins with all of its bytes. It may fail or be undone
-   * by a crash. A file serves as well where it is, and the next run tries again.
-   */
-  async retire(claim: string, path: string): Promise<void> {
-    const retired = this.path("done", claim);
-    try {
-      if (await lstat(retired).then(() => false, isMissing)) await rename(path, retired);
-      for (const other of (await this.waiting()).get(claim) ?? []) {
-        const [kept, spare] = [await readFile(retired), await readFile(other)];
-        if (!spare.equals(kept.subarray(0, spare.length))) continue;
-        for (const path of [retired, `${this.dir}/done`]) await sync(path);
-        await rm(other);
+  /** It passes over files that are missing, or the same as an earlier one. */
+  async #readCopies(claim: string): Promise<Copy[]> {
+    const [copies, retired]: [Copy[], string] = [[], this.path("done", claim)];
+    const files = new Map<string, Uint8Array>();
+    for (const path of [retired, ...((await this.waiting()).get(claim) ?? []), this.path("spare", claim)]) {
+      try {
+        if (path !== retired) await sync(path); // or a power cut could take back lines that the claim counts
+        const file = await readFile(path);
+        if (![...files.values()].some((other) => file.equals(other))) files.set(path, file);
+      } catch (error) {
+        if (!isMissing(error)) copies.push({ path, error: error as Error });
       }
-    } catch {
-      // as said above
+    }
+    const heads = [...files.values()].map((file) => file.subarray(0, file.indexOf(10) + 1));
+    for (const [path, file] of files) {
+      const copy = this.#parse(claim, path, file);
+      let { batch } = copy;
+      // Its head may be damaged, and each draw's check shows whether another is the right one.
+      for (const head of heads) batch ??= this.#parse(claim, path, concat(head, file.subarray(head.length))).batch;
+      copies.push({ ...copy, batch });
+    }
+    return copies;
+  }
+
+  #parse(claim: string, path: string, file: Uint8Array): Copy {
+    try {
+      const batch = within(path, () => Batch.read(this.organiser, this.chain, file));
+      if (!batch) throw new NoDraws("malformed", `${path}: the file holds no draw of a batch`);
+      if (batch.claim !== claim) throw malformed(`${path}: it holds another batch than its name says`);
+      return { path, batch, error: batch.damage ? malformed(`${path}: ${batch.damage}`) : undefined };
+    } catch (error) {
+      return { path, error: error as Error };
     }
   }
 
-  path(state: "waiting" | "done", claim: string): string {
-    return `${this.dir}/${state}/${idOf({ claim }).slice(0, 13)}-${claim.slice(8)}.jsonl`;
+  /**
+   * It replaces no file. It makes a copy, since a restore that writes over the spare must not reach the retired one. It
+   * may fail or be undone by a crash. A file serves as well where it is, and the next run tries again.
+   */
+  async retire(claim: string, path: string): Promise<void> {
+    const retired = this.path("done", claim);
+    const temporary = `${retired}.tmp`;
+    try {
+      if (await lstat(retired).then(() => false, isMissing)) {
+        await this.#dropOldSpares().catch(() => {});
+        await copyFile(path, temporary);
+        await sync(temporary);
+        await rename(temporary, retired);
+      }
+      for (const other of (await this.waiting()).get(claim) ?? []) await this.#drop(claim, other);
+    } catch {
+      await rm(temporary).catch(() => {});
+    }
+  }
+
+  async #dropOldSpares(): Promise<void> {
+    const limit = Date.now() - SPARE_TIME;
+    for (const name of (await namesIn(`${this.dir}/spare`)).sort()) {
+      const id = claimIn(name);
+      if (!id) continue;
+      if (id.closes > limit) return;
+      const retired = await lstat(this.path("done", id.claim)).catch(() => undefined);
+      if (retired && retired.mtimeMs < limit) await this.#drop(id.claim, `${this.dir}/spare/${name}`);
+    }
+  }
+
+  /** Removes a file only if the retired copy begins with all of its bytes. */
+  async #drop(claim: string, path: string): Promise<void> {
+    const retired = this.path("done", claim);
+    const [kept, file] = [await readFile(retired), await readFile(path)];
+    if (!file.equals(kept.subarray(0, file.length))) return;
+    for (const path of [retired, `${this.dir}/done`]) await sync(path);
+    await rm(path);
+  }
+
+  path(state: "waiting" | "done" | "spare", claim: string): string {
+    const end = state === "spare" ? ".spare" : ""; // so that a program which reads every .jsonl counts no sale twice
+    return `${this.dir}/${state}/${idOf({ claim }).slice(0, 13)}-${claim.slice(8)}.jsonl${end}`;
   }
 }

@@ -65,9 +65,11 @@ export class Pulse {
       if (error instanceof StaleError) this.#round = error.round.round;
       this.#error = error as Error;
     }
+    this.#asking = undefined;
+    // A motion may have changed the lookahead. If this fails, the next pulse asks again.
+    if (!this.#error) await orAbort(this.client.lookahead({ signal: end.signal }), this.life).catch(() => {});
     clearTimeout(timer);
     end.abort();
-    this.#asking = undefined;
   }
 }
 

@@ -81,8 +81,8 @@ export class Held {
     for (const { path, batch } of this.copies) {
       const draws = claim ? batch?.registered(claim) : withheld("did not register it in time");
       if (!draws) continue;
-      await folder.retire(this.claim, path);
-      return this.settle(draws);
+      this.settle(draws);
+      return folder.retire(this.claim, path);
     }
     console.warn(`a batch can give no receipts: ${best.path}: ${INCOMPLETE}`);
     throw new Error(`${best.path}: ${INCOMPLETE}`);

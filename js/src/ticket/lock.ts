@@ -1,8 +1,8 @@
-// An office's hold on its folder. It is the system's lock on the file "lock", as in Go, and so lasts just as long as
-// its process, however long that is paused. journal/keeping-every-ticket.md has the other ways that were weighed.
+// An office's hold on its folder. It is the system's lock, as in Go, and so lasts just as long as its process, however
+// long that is paused. journal/keeping-every-ticket.md has the other ways that were weighed.
 import { spawnSync } from "node:child_process";
 import { closeSync, openSync } from "node:fs";
-import { constants, lstat, rmdir } from "node:fs/promises";
+import { constants, lstat, rmdir, stat } from "node:fs/promises";
 import { platform } from "node:process";
 import { sleep } from "../client/http.js";
 import { TallyglassError } from "../errors.js";
@@ -22,11 +22,11 @@ function flock(descriptor: number): boolean {
   throw new Error(`an office needs the command flock, from util-linux or BusyBox: ${error?.message ?? stderr}`);
 }
 
-function tryLock(path: string): number | undefined {
+function tryLock(path: string, flags: number): number | undefined {
   let descriptor: number | undefined;
   let isHeld = false;
   try {
-    descriptor = openSync(path, constants.O_RDWR | constants.O_CREAT | LOCKING, 0o600);
+    descriptor = openSync(path, flags | LOCKING, 0o600);
     isHeld = LOCKING !== 0 || flock(descriptor);
   } catch (error) {
     if ((error as { code?: string }).code !== "EAGAIN") throw error;
@@ -36,8 +36,17 @@ function tryLock(path: string): number | undefined {
   return isHeld ? descriptor : undefined;
 }
 
-/** Gives the function that lets the folder go. */
-export async function lockFolder(dir: string, signal?: AbortSignal): Promise<() => void> {
+export interface FolderLock {
+  /** Fails if the path no longer leads to the folder that is locked, so that another office may be there. */
+  check(): Promise<void>;
+  release(): void;
+}
+
+/**
+ * Locks the folder itself, since a restore may replace any file, and also the file "lock", which is what earlier
+ * releases and other machines see.
+ */
+export async function lockFolder(dir: string, signal?: AbortSignal): Promise<FolderLock> {
   const [path, taken] = [`${dir}/lock`, new TallyglassError("unavailable", `another office is using ${dir}`)];
   const old = await lstat(path).catch(() => undefined);
   if (old?.isDirectory()) {
@@ -45,13 +54,27 @@ export async function lockFolder(dir: string, signal?: AbortSignal): Promise<() 
     if ((await lstat(path).catch(() => old)).mtimeMs !== old.mtimeMs) throw taken;
     await rmdir(path).catch(() => {}); // which spares the file of an office that has come first
   }
-  let descriptor = tryLock(path);
-  for (const deadline = Date.now() + WAIT; descriptor === undefined; descriptor = tryLock(path)) {
-    if (Date.now() > deadline) throw taken;
-    await sleep(WAIT / 20, signal);
-  }
-  return () => {
-    if (descriptor !== undefined) closeSync(descriptor);
-    descriptor = undefined;
+  const identity = () => stat(dir, { bigint: true }).then(({ dev, ino }) => `${dev} ${ino}`);
+  const [held, deadline] = [await identity(), Date.now() + WAIT];
+  const descriptors: number[] = [];
+  const release = () => descriptors.splice(0).forEach((descriptor) => closeSync(descriptor));
+  const take = async (path: string, flags: number) => {
+    for (;;) {
+      const descriptor = tryLock(path, flags);
+      if (descriptor !== undefined) return descriptors.push(descriptor);
+      if (Date.now() > deadline) throw taken;
+      await sleep(WAIT / 20, signal);
+    }
   };
+  try {
+    await take(dir, constants.O_RDONLY);
+    await take(path, constants.O_RDWR | constants.O_CREAT);
+  } catch (error) {
+    release();
+    throw error;
+  }
+  const check = async () => {
+    if ((await identity()) !== held) throw new Error(`another program has replaced ${dir}; open the office again`);
+  };
+  return { check, release };
 }

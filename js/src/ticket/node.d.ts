@@ -6,17 +6,20 @@ declare module "node:fs/promises" {
     sync(): Promise<void>;
     close(): Promise<void>;
   }
-  export const constants: { O_WRONLY: number; O_RDWR: number; O_CREAT: number; O_NONBLOCK: number };
+  export const constants: { O_RDONLY: number; O_WRONLY: number; O_RDWR: number; O_CREAT: number; O_NONBLOCK: number };
   export function open(path: string, flags: string | number, mode?: number): Promise<FileHandle>;
   export function mkdir(path: string, options: { recursive: true; mode: number }): Promise<unknown>;
   export function readdir(path: string): Promise<string[]>;
   export function readFile(path: string): Promise<Uint8Array & { equals(other: Uint8Array): boolean }>;
   export function lstat(path: string): Promise<{ size: number; mtimeMs: number; isDirectory(): boolean }>;
+  export function stat(path: string, options: { bigint: true }): Promise<{ dev: bigint; ino: bigint }>;
+  export function link(from: string, to: string): Promise<void>;
+  export function copyFile(from: string, to: string): Promise<void>;
   export function truncate(path: string, size: number): Promise<void>;
   export function realpath(path: string): Promise<string>;
   export function rmdir(path: string): Promise<void>;
   export function rename(from: string, to: string): Promise<void>;
-  export function rm(path: string): Promise<void>;
+  export function rm(path: string, options?: { force: true }): Promise<void>;
 }
 
 declare module "node:fs" {

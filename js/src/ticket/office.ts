@@ -12,7 +12,6 @@ import { BatchFile } from "./file.js";
 import { Folder, NoDraws } from "./folder.js";
 import { checkBacklog, overdueAt, PATIENCE, Pulse, SILENCE, stalled } from "./guards.js";
 import { Held, NOT_OURS } from "./held.js";
-import { lockFolder } from "./lock.js";
 import { codeOn } from "./parts.js";
 import { makeTicketPlan, type Ticket } from "./ticket.js";
 import { blockTime, closingGap, lookahead } from "./claims.js";
@@ -49,7 +48,6 @@ export class Office {
   readonly #checker: Checker;
   readonly #folder: Folder;
   readonly #key: CryptoKey;
-  readonly #unlock: () => void;
   readonly #life = new AbortController();
   readonly #pulse: Pulse;
   readonly #held = new Map<string, Held>();
@@ -59,9 +57,9 @@ export class Office {
   readonly #work = new Map<AbortController, Promise<unknown>>();
   #open?: { held: Held; file: BatchFile; begun: number };
 
-  private constructor(client: Client, folder: Folder, key: CryptoKey, unlock: () => void) {
+  private constructor(client: Client, folder: Folder, key: CryptoKey) {
     [this.#client, this.#checker, this.#folder, this.#key] = [client, new Checker(client), folder, key];
-    [this.#unlock, this.#pulse] = [unlock, new Pulse(client, this.#life.signal)];
+    this.#pulse = new Pulse(client, this.#life.signal);
   }
 
   /**
@@ -74,7 +72,8 @@ export class Office {
     await client.lookahead(options); // a motion may have changed it, and with it the time to cut
     const folder = new Folder(dir, organiser, client.chain.hash);
     await folder.make();
-    const office = new Office(client, folder, await organiser.platformKey(), await lockFolder(dir, options.signal));
+    const office = new Office(client, folder, await organiser.platformKey());
+    await folder.lock(options.signal);
     try {
       for (const claim of (await folder.waiting()).keys()) await office.#inherit(claim);
     } catch (error) {
@@ -94,7 +93,7 @@ export class Office {
     await Promise.allSettled([...this.#work.values(), this.#open?.file.save()]);
     await this.#open?.file.mend();
     this.#open = undefined;
-    this.#unlock();
+    this.#folder.hold?.release();
   }
 
   /**
@@ -195,14 +194,17 @@ export class Office {
     if (copies.length === 0) return undefined;
     const held = new Held(claim, copies);
     this.#held.set(claim, held);
-    if (copies[0].path !== this.#folder.path("done", claim)) this.#await(held);
+    if (copies[0].path !== this.#folder.path("done", claim)) {
+      this.#await(held);
+      this.#run(() => this.#folder.addSpare(claim, copies[0].path));
+    }
     this.#run((signal) => this.#register(held, signal));
     return held;
   }
 
   #begin(begun: number): { file: BatchFile; begun: number } {
     const batch = Batch.start(this.#folder.organiser, this.#client.chain, begun);
-    const [held, file] = [new Held(batch.claim), new BatchFile(batch, this.#folder.path("waiting", batch.claim))];
+    const [held, file] = [new Held(batch.claim), new BatchFile(batch, this.#folder)];
     this.#held.set(batch.claim, held);
     this.#open = { held, file, begun };
     return this.#open;

@@ -1,0 +1,120 @@
+import assert from "node:assert/strict";
+import * as fs from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Chain } from "tallyglass";
+import { Organiser } from "tallyglass/draw";
+import { Office } from "tallyglass/office";
+import { Batch } from "../dist/ticket/batch.js";
+import { BatchFile } from "../dist/ticket/file.js";
+import { Folder } from "../dist/ticket/folder.js";
+import { vectors } from "./vectors.js";
+
+const all = vectors("tickets");
+const chain = Chain.restore(all.info, all.chain);
+const organiser = Organiser.load(all.organiser);
+const batch = Batch.read(organiser, all.chain, Buffer.from(all.batch));
+const DAY = 86_400_000;
+
+async function newFolder(t) {
+  const parent = fs.mkdtempSync(join(tmpdir(), "tallyglass-"));
+  t.after(() => fs.rmSync(parent, { recursive: true }));
+  const folder = new Folder(join(parent, "batches"), organiser, all.chain);
+  await folder.make();
+  return folder;
+}
+
+/** It gives the current round, and no stamp. */
+const client = {
+  chain,
+  lookahead: async () => {},
+  latest: async () => ({ round: chain.roundAt(Date.now()) }),
+  register: () => new Promise(() => {}),
+  finalStamp: () => new Promise(() => {}),
+};
+
+/** The clock stands still, in the chain's own time. */
+async function withOffice(t, dir, use) {
+  t.mock.method(Date, "now", () => +chain.due(1000));
+  const office = await Office.open(client, organiser, dir);
+  await use(() => office.submit({ method: "integers", count: 1, range: { min: 1, max: 6 } })).finally(() =>
+    office.close(),
+  );
+}
+
+test("a damaged head is taken from another copy", async (t) => {
+  t.mock.method(console, "warn", () => {});
+  const folder = await newFolder(t);
+  const [path, end] = [folder.path("waiting", batch.claim), all.batch.indexOf("\n")];
+  for (const backup of [end, all.batch.indexOf("\n", end + 1)]) {
+    for (const at of [0, end - 9, end]) {
+      const file = Buffer.from(all.batch);
+      file[at] ^= 1;
+      fs.writeFileSync(path, file);
+      fs.writeFileSync(`${path}.bak`, all.batch.slice(0, backup + 1));
+      assert.equal((await folder.read(batch.claim))[0].batch.cut(), all.claims.batch);
+    }
+  }
+});
+
+test("a slow copy has every earlier batch", async (t) => {
+  const [folder, backup] = [await newFolder(t), await newFolder(t)];
+  const take = (name) => fs.cpSync(join(folder.dir, name), join(backup.dir, name), { recursive: true });
+  await withOffice(t, folder.dir, (sell) => sell());
+  const [[claim, [path]]] = await folder.waiting();
+  take("done");
+  await folder.retire(claim, path);
+  for (const name of fs.readdirSync(folder.dir)) if (name !== "done") take(name);
+  assert.equal((await backup.read(claim))[0]?.batch.size, 1);
+  fs.truncateSync(folder.path("spare", claim)); // as a restore by cp may
+  assert.equal((await folder.read(claim))[0].batch.size, 1);
+});
+
+test("a spare goes only long after its batch is retired", async (t) => {
+  const [folder, past] = [await newFolder(t), batch.head.minute * 60_000];
+  await new BatchFile(batch, folder).save();
+  t.mock.method(Date, "now", () => past + 8 * DAY);
+  const hasSpare = async (retired, at) => {
+    fs.writeFileSync(folder.path("done", batch.claim), retired);
+    fs.utimesSync(folder.path("done", batch.claim), at / 1000, at / 1000);
+    const { claim } = Batch.start(organiser, chain, Date.now());
+    await folder.retire(claim, folder.path("waiting", claim));
+    return fs.existsSync(folder.path("spare", batch.claim));
+  };
+  assert.ok(await hasSpare(batch.lines(0), past + 2 * DAY));
+  assert.ok(await hasSpare(batch.lines(0).slice(0, -1), past));
+  assert.ok(!(await hasSpare(batch.lines(0), past)));
+});
+
+test("a restore gives a folder no second seller", async (t) => {
+  const folder = await newFolder(t);
+  await withOffice(t, folder.dir, async (sell) => {
+    fs.rmSync(join(folder.dir, "lock"));
+    let now = Date.now();
+    Date.now.mock.mockImplementation(() => (now += 500)); // so that the wait for the lock ends
+    const second = Office.open(client, organiser, folder.dir).then((office) => office.close());
+    await assert.rejects(second, /another office is using/);
+    fs.renameSync(folder.dir, `${folder.dir}.old`);
+    await folder.make();
+    await assert.rejects(sell(), /has replaced/);
+  });
+});
+
+test("a removed folder of waiting batches loses nothing", async (t) => {
+  const folder = await newFolder(t);
+  await withOffice(t, folder.dir, async (sell) => {
+    await sell();
+    fs.renameSync(join(folder.dir, "waiting"), join(folder.dir, "gone"));
+  });
+  const [[claim, [path]]] = await folder.waiting();
+  assert.equal(Batch.read(organiser, all.chain, fs.readFileSync(path)).claim, claim);
+});
+
+test("a running office asks for the lookahead again", async (t) => {
+  await withOffice(t, (await newFolder(t)).dir, async (sell) => {
+    const { mock } = t.mock.method(client, "lookahead");
+    await sell();
+    assert.equal(mock.callCount(), 1);
+  });
+});

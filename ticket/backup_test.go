@@ -1,0 +1,138 @@
+package ticket
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/draw"
+)
+
+// needReceipts opens a folder anew, and asks it for results.
+func needReceipts(t *testing.T, c *client.Client, organiser *draw.Organiser, dir string, codes ...draw.Code) {
+	t.Helper()
+	office := must(Open(t.Context(), c, organiser, dir))
+	defer office.Close()
+	for _, code := range codes {
+		if _, err := office.Result(t.Context(), code, nil); err != nil {
+			t.Errorf("draw %d: %v", code.Part(), err)
+		}
+	}
+}
+
+func savedBatch(c *client.Client, organiser *draw.Organiser, at time.Time) (*draw.Batch, []byte) {
+	b, text := organiser.NewBatch(c.Chain(), at), new(bytes.Buffer)
+	for range 3 {
+		must(b.Add(dice, nil, time.Unix(at.Unix()-5, 0)))
+	}
+	must(b.Save(text, 0))
+	return b, text.Bytes()
+}
+
+func TestADamagedHeadIsTakenFromAnotherCopy(t *testing.T) {
+	t.Parallel()
+	c, _, _ := live(t, 1)
+	for name, test := range map[string]struct{ beforeEnd, backupLines int }{
+		"in the secret":            {9, 2},
+		"in the line's end":        {0, 2},
+		"beside a head of its own": {1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := &folder{dir: t.TempDir(), organiser: draw.NewOrganiser()}
+			b, text := savedBatch(c, f.organiser, time.Now())
+			path, lines := f.pathOf(waitingDir, b.ID()), slices.Collect(bytes.Lines(text))
+			must(0, os.Mkdir(filepath.Dir(path), 0o700))
+			must(0, os.WriteFile(path+".bak", slices.Concat(lines[:test.backupLines]...), 0o600))
+			text[len(lines[0])-1-test.beforeEnd] ^= 1
+			must(0, os.WriteFile(path, text, 0o600))
+			for range 2 {
+				needReceipts(t, c, f.organiser, f.dir, b.Ticket(0).Code, b.Ticket(1).Code, b.Ticket(2).Code)
+			}
+		})
+	}
+}
+
+func TestASlowCopyHasEveryEarlierBatch(t *testing.T) {
+	t.Parallel()
+	c, link, _ := live(t, 1)
+	link.losing.Store(true)
+	organiser, dir, backup := draw.NewOrganiser(), t.TempDir(), t.TempDir()
+	take := func(name string) { must(0, os.CopyFS(filepath.Join(backup, name), os.DirFS(filepath.Join(dir, name)))) }
+	office := must(Open(t.Context(), c, organiser, dir))
+	code := must(office.Submit(dice, nil)).Code
+	take(retiredDir)
+	link.losing.Store(false)
+	must(office.Result(t.Context(), code, nil))
+	must(0, office.Close())
+	for _, entry := range must(os.ReadDir(dir)) {
+		if entry.IsDir() && entry.Name() != retiredDir {
+			take(entry.Name())
+			_ = os.Truncate(office.folder.pathOf(entry.Name(), code.ID()), 100) // as a restore by cp may
+		}
+	}
+	needReceipts(t, c, organiser, backup, code)
+	needReceipts(t, c, organiser, dir, code)
+}
+
+func TestARestoreGivesAFolderNoSecondSeller(t *testing.T) {
+	t.Parallel()
+	c, _, _ := live(t, 1)
+	organiser, dir := draw.NewOrganiser(), filepath.Join(t.TempDir(), "batches")
+	office := must(Open(t.Context(), c, organiser, dir))
+	defer office.Close()
+	must(0, os.Remove(filepath.Join(dir, "lock")))
+	if second, err := Open(t.Context(), c, organiser, dir); err == nil {
+		t.Error("two offices share a folder")
+		second.Close()
+	}
+	must(0, os.Rename(dir, dir+".old"))
+	defer must(Open(t.Context(), c, organiser, dir)).Close()
+	if _, err := office.Submit(dice, nil); err == nil {
+		t.Error("an office sells into another's folder")
+	}
+}
+
+func TestARemovedWaitingFolderLosesNothing(t *testing.T) {
+	t.Parallel()
+	c, link, _ := live(t, 1)
+	link.losing.Store(true)
+	organiser, dir := draw.NewOrganiser(), t.TempDir()
+	office := must(Open(t.Context(), c, organiser, dir))
+	code := must(office.Submit(dice, nil)).Code
+	must(0, os.Rename(filepath.Join(dir, waitingDir), filepath.Join(dir, "gone")))
+	must(0, office.Close())
+	if _, err := os.Stat(office.folder.pathOf(waitingDir, code.ID())); err != nil {
+		t.Errorf("the next office would not send the claim: %v", err)
+	}
+	link.losing.Store(false)
+	needReceipts(t, c, organiser, dir, code)
+}
+
+func TestASpareGoesOnlyLongAfterItsBatchIsRetired(t *testing.T) {
+	t.Parallel()
+	c, _, _ := live(t, 1)
+	f := must(openFolder(t.Context(), t.TempDir(), draw.NewOrganiser(), c.Chain().Hash()))
+	defer f.lock.release()
+	past := time.Now().Add(-spareTime - time.Hour)
+	b, text := savedBatch(c, f.organiser, past)
+	must(0, f.begin(b).save(b.Len()-1))
+	hasSpare := func(retired []byte, at time.Time) bool {
+		must(0, os.WriteFile(f.pathOf(retiredDir, b.ID()), retired, 0o600))
+		must(0, os.Chtimes(f.pathOf(retiredDir, b.ID()), at, at))
+		next, _ := savedBatch(c, f.organiser, time.Now())
+		must(0, f.begin(next).save(0))
+		f.retire(next.ID(), f.pathOf(waitingDir, next.ID()))
+		_, err := os.Stat(f.pathOf(spareDir, b.ID()))
+		return err == nil
+	}
+	if !hasSpare(text, time.Now()) || !hasSpare(text[:len(text)-1], past) {
+		t.Error("a spare that may be needed is gone")
+	} else if hasSpare(text, past) {
+		t.Error("a spare stays for ever")
+	}
+}
