@@ -154,9 +154,10 @@ func (f *folder) readCopies(id beacon.DrawID, paths []string) (copies []batchCop
 		if err == nil && path != f.pathOf(retiredDir, id) {
 			err = durable.Flush(path) // or a power cut could take back lines that the claim counts
 		}
+		isSame := func(other []byte) bool { return bytes.Equal(text, other) }
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			unread = append(unread, batchCopy{path: path, err: err})
-		} else if err == nil && !slices.ContainsFunc(texts, func(other []byte) bool { return bytes.Equal(text, other) }) {
+		} else if err == nil && !slices.ContainsFunc(texts, isSame) {
 			copies, texts = append(copies, batchCopy{path: path}), append(texts, text)
 		}
 	}

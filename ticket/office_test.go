@@ -215,7 +215,8 @@ func TestARunningOfficeLearnsANewLookahead(t *testing.T) {
 	defer stop()
 	var mirror atomic.Pointer[url.URL]
 	mirror.Store(must(url.Parse(before)))
-	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(mirror.Load()) }})
+	route := func(r *httputil.ProxyRequest) { r.SetURL(mirror.Load()) }
+	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: route})
 	defer front.Close()
 	c := must(client.Dial(t.Context(), beacon.Hash(network.Hash()), []string{front.URL}))
 	office := must(Open(t.Context(), c, draw.NewOrganiser(), t.TempDir()))
