@@ -45,8 +45,11 @@ func (s Seeds) any(test func(keyfolder.NodeSeed) bool) bool {
 
 func pathOf(folder string) string { return path.Join("keys", folder, "secret.key") }
 
-// seedPath passes over the keys that a killed renewal has left half made, which can never get a seat.
-var seedPath = regexp.MustCompile(`(?:^|/)keys/(renewed/[^/]+/)?secret\.key$`)
+var (
+	seedPath = regexp.MustCompile(`(?s)^(.*/)?keys/(renewed/[^/]+/)?secret\.key$`)
+	// halfMade matches the keys that a killed renewal has left, which can never get a seat.
+	halfMade = regexp.MustCompile(`(^|/)keys/\.[^/]+/secret\.key$`)
+)
 
 // Held reads and checks the keys in a key folder. With an error, it returns those that are sound.
 func Held(dir string) (Seeds, error) {
@@ -66,33 +69,56 @@ func Held(dir string) (Seeds, error) {
 	return seeds, err
 }
 
-// Read reads and checks the keys in a backup.
+// Read reads and checks the keys in a backup. It refuses an archive of key folders that differ.
 func Read(file string) (Seeds, error) {
-	seeds, _, err := read(file)
-	return seeds, err
+	saved, err := read(file)
+	return saved.seeds, err
 }
 
-func read(file string) (_ Seeds, label string, _ error) {
+type contents struct {
+	seeds Seeds
+	label string
+	// strays are the names of the keys in folders that are not called "keys".
+	strays []string
+}
+
+func read(file string) (contents, error) {
 	data, err := keyfolder.ReadFile(file)
 	if err != nil {
-		return nil, "", err
+		return contents{}, err
 	}
-	seeds, archive := Seeds{}, tar.NewReader(bytes.NewReader(data))
+	saved, archive := contents{seeds: Seeds{}}, tar.NewReader(bytes.NewReader(data))
+	homes, isMixed := map[string]Seeds{}, false // by the path before "keys/"
 	// Without its closing zeros, an archive that was cut between two files would pass for whole.
 	for isWhole := bytes.HasSuffix(data, make([]byte, 1024)); isWhole; {
 		header, err := archive.Next()
-		if err == io.EOF && len(seeds) > 0 {
-			return seeds, label, nil
+		if err == io.EOF && len(homes) > 0 {
+			for _, seeds := range homes {
+				if isMixed || !maps.Equal(seeds, saved.seeds) {
+					return contents{}, fmt.Errorf("%s holds key folders that differ, as those of two chains do; "+
+						"unpack it, and make one archive of each with: tar -cf NAME.tar -C FOLDER keys", file)
+				}
+			}
+			return saved, nil
 		} else if err != nil {
 			break
 		}
-		if found := seedPath.FindStringSubmatch(path.Clean(header.Name)); found != nil {
+		name := path.Clean(header.Name)
+		if found := seedPath.FindStringSubmatch(name); found != nil {
 			content, _ := io.ReadAll(io.LimitReader(archive, 1<<10)) // a short one does not parse
-			seeds[path.Clean(found[1])], isWhole = keyfolder.ParseNodeSeed(content)
-			label = header.PAXRecords[labelRecord]
+			home, folder := found[1], path.Clean(found[2])
+			earlier, isRepeated := saved.seeds[folder]
+			saved.seeds[folder], isWhole = keyfolder.ParseNodeSeed(content)
+			isMixed = isMixed || (isRepeated && earlier != saved.seeds[folder])
+			if homes[home] == nil {
+				homes[home] = Seeds{}
+			}
+			homes[home][folder], saved.label = saved.seeds[folder], header.PAXRecords[labelRecord]
+		} else if path.Base(name) == "secret.key" && !halfMade.MatchString(name) {
+			saved.strays = append(saved.strays, name)
 		}
 	}
-	return nil, "", fmt.Errorf("%s is damaged, or is no backup of node keys", file)
+	return contents{}, fmt.Errorf("%s is damaged, or is no backup of node keys", file)
 }
 
 // Write saves all the keys of a key folder in a new file, and reads that back.

@@ -165,3 +165,25 @@ func FuzzABackupLeadsNowhereButIntoTheKeyFolder(f *testing.F) {
 		}
 	})
 }
+
+func TestAnArchiveOfTwoKeyFoldersIsNotTakenForOne(t *testing.T) {
+	n := renewed()
+	const hasRenewed = "mkdir -p b/keys/renewed/1; mv b/keys/secret.key b/keys/renewed/1; "
+	for story, want := range map[string]struct{ isRead, isDestroyed bool }{
+		"tar -cf old.tar b/keys keys":                       {},
+		"tar -cf old.tar keys b/keys":                       {},
+		hasRenewed + "tar -cf old.tar b/keys keys":          {},
+		"tar -cf old.tar -C b keys; tar -rf old.tar keys":   {},
+		"tar -cf old.tar other keys":                        {isRead: true},
+		"cp keys/secret.key b/keys; tar -cf old.tar b keys": {true, true},
+	} {
+		lay(t, n, "cp -r disk keys; mkdir b; cp -r other b/keys; "+story)
+		if _, _, err := memberOf(n).ReadOwn("old.tar"); (err == nil) != want.isRead {
+			t.Errorf("after %q, reading gave %v", story, err)
+		}
+		err := memberOf(n).Destroy([]string{"old.tar"}, "new.tar")
+		if (err == nil) != want.isDestroyed || exists("old.tar") == want.isDestroyed {
+			t.Errorf("after %q, destroying gave %v", story, err)
+		}
+	}
+}

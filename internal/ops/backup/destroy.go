@@ -64,13 +64,15 @@ func (m Member) leftovers(files []string, held Seeds) (paths []string) {
 
 // checkNeedless fails if a backup may be needed beside the keys that are held. It reports whether it has those too.
 func (m Member) checkNeedless(file string, held Seeds) (holdsThem bool, err error) {
-	saved, err := Read(file)
+	saved, err := read(file)
 	if err != nil {
 		return false, err
-	} else if !m.hasSeated(saved) {
+	} else if len(saved.strays) > 0 {
+		return false, fmt.Errorf("%s also holds %+q, which may be another's keys; leave it out", file, saved.strays[0])
+	} else if !m.hasSeated(saved.seeds) {
 		return false, fmt.Errorf("no keys in %s have had a seat on this chain, so it may be another's; leave it out", file)
 	}
-	for folder, seed := range saved {
+	for folder, seed := range saved.seeds {
 		if present, isTaken := held[folder]; isTaken && present != seed {
 			return false, fmt.Errorf("%s has other keys in %s than the member; one of the two is damaged, "+
 				"or it is another's backup", file, pathOf(folder))

@@ -32,7 +32,8 @@ func (m Member) label(seeds Seeds) string {
 // ReadOwn is [Read], but refuses the backup of another chain. It reports whether it is sure of the chain.
 // It cannot be if the backup has no label, and its keys got their seat by a handover that this machine lacks.
 func (m Member) ReadOwn(file string) (seeds Seeds, isSure bool, err error) {
-	seeds, label, err := read(file)
+	saved, err := read(file)
+	seeds, label := saved.seeds, saved.label
 	switch {
 	case err != nil || m.Chain == nil:
 		return seeds, false, err
