@@ -26,13 +26,39 @@ type Checker struct {
 // NewChecker returns a checker for the client's chain. It fails a ticket of another with [beacon.ErrWrongChain].
 func NewChecker(c *client.Client) *Checker { return &Checker{client: c, life: context.Background()} }
 
-// Accept is for a buyer, who pays only if it returns nil. It refuses a ticket whose closing second has passed by this
-// machine's clock, one of a batch that is not signed, and one of a series that is not registered in time for it.
+// Accept is for a buyer, who pays only if it returns nil. It refuses a ticket whose closing second has passed, by this
+// machine's clock or by any server's latest round. It also refuses one of a batch that is not signed, and one of a
+// series that is not registered in time for it.
 // A ticket that it has accepted can never be void. See that its organiser and plan are those that you agreed to.
 func (k *Checker) Accept(ctx context.Context, t *draw.Ticket) error {
-	if err := t.CheckOffer(k.client.Chain().Hash(), time.Now()); err != nil || t.Series == nil {
+	err := t.CheckOffer(k.client.Chain().Hash(), time.Now())
+	if err == nil && t.Series != nil {
+		err = k.checkRegistered(ctx, t)
+	}
+	if err != nil {
 		return err
 	}
+	lag := k.clockLag(ctx)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	err = t.Code.CheckOpen(time.Now().Add(lag)) // the clock is read last, since a server may have drawn its answer out
+	if err != nil && lag > 0 {
+		return fmt.Errorf("%w; this machine's clock is at least %v slow", err, lag.Round(time.Millisecond))
+	}
+	return err
+}
+
+// clockLag also asks for the latest round, which has longer to come than the answers to the client's survey.
+// A beacon that has halted, or has not begun, proves nothing about the clock.
+func (k *Checker) clockLag(ctx context.Context) (lag time.Duration) {
+	if latest, err := k.client.Latest(ctx); err == nil {
+		lag = time.Until(latest.Due)
+	}
+	return max(lag, k.client.ClockLag(ctx))
+}
+
+func (k *Checker) checkRegistered(ctx context.Context, t *draw.Ticket) error {
 	parts, err := k.parts(ctx, t.Code.ID())
 	if err != nil {
 		return err
@@ -43,7 +69,7 @@ func (k *Checker) Accept(ctx context.Context, t *draw.Ticket) error {
 	} else if a.Status != draw.Registered {
 		return fmt.Errorf("%w ticket: its series is not registered for it", beacon.ErrInvalid)
 	}
-	return t.Code.CheckOpen(time.Now()) // a server may have drawn the look-up out
+	return nil
 }
 
 // Find says what has become of a ticket so far.

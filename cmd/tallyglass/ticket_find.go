@@ -36,8 +36,9 @@ func ticketAcceptCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "accept --chains FILE ticket.json",
 		Short: "Check a ticket before you pay for it",
-		Long: `Accept refuses a ticket whose closing second has passed by this machine's clock, one
-of a batch that is not signed, and one of a series that is not registered for it.
+		Long: `Accept refuses a ticket whose closing second has passed, by this machine's clock or
+by any mirror's latest round. It also refuses one of a batch that is not signed, and one
+of a series that is not registered for it.
 Otherwise it shows the plan. See that it is the one that you agreed to, and keep the file.`,
 		Args: oneFile("ticket"),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -42,6 +42,18 @@ test("a buyer refuses a closed or unsigned ticket", () => {
   }
 });
 
+test("a buyer with a slow clock refuses a closed ticket", async (t) => {
+  const { ticket, now } = all.offers.find((c) => !c.error && !JSON.parse(c.ticket).series);
+  t.mock.method(Date, "now", () => Date.parse(now));
+  const left = tickets.parseCode(JSON.parse(ticket).ticket).closes - Date.now();
+  const accept = (lag, latest = () => Promise.reject(new Error("halted"))) =>
+    new tickets.Checker({ chain, latest, clockLag: async () => lag }).accept(ticket);
+  assert.deepEqual(await accept(left - 1), JSON.parse(ticket));
+  await assert.rejects(accept(left), { code: "too-late", message: /slow/ });
+  const late = async () => ({ round: chain.roundAt(Date.now() + left) + 1 });
+  await assert.rejects(accept(0, late), { code: "too-late" });
+});
+
 test("a code is read as it was typed, and is never an ID", () => {
   for (const { text, canonical } of all.codes) {
     if (!canonical) assert.throws(() => tickets.parseCode(text), { code: "malformed" }, text);

@@ -7,7 +7,7 @@ import type { Document } from "../json.js";
 import type { Place } from "../registry/code.js";
 import { earliestRound, idBytes } from "../registry/id.js";
 import { codeOn, idOf, Parts, type TicketAnswer, type TicketQuery } from "./parts.js";
-import { checkOffer, type Ticket } from "./ticket.js";
+import { checkOffer, checkOpen, type Ticket } from "./ticket.js";
 
 const MOST_SHARED = 1024;
 
@@ -70,18 +70,22 @@ export class Checker {
   constructor(readonly client: Client) {}
 
   /**
-   * For a buyer, who pays only if it succeeds. It refuses a ticket whose closing second has passed by this machine's
-   * clock, one of a batch that is not signed, and one of a series that is not registered in time for it. A ticket that
-   * it has accepted can never be void. See that its organiser and plan are those that you agreed to.
+   * For a buyer, who pays only if it succeeds. It refuses a ticket whose closing second has passed, by this machine's
+   * clock or by any server's latest round. It also refuses one of a batch that is not signed, and one of a series that
+   * is not registered in time for it. A ticket that it has accepted can never be void. See that its organiser and plan
+   * are those that you agreed to.
    */
   async accept(offered: Document | Ticket, { signal }: CallOptions = {}): Promise<Ticket> {
     const { chain } = this.client;
     const ticket = checkOffer(offered, chain);
-    if (!ticket.series) return ticket;
-    const code = codeOn(chain.hash, ticket.ticket);
-    const parts = await this.#foundParts.get(code.claim, signal);
-    check(parts.place(code).status === "registered", "the ticket's series is not registered for it");
-    return checkOffer(ticket, chain); // a server may have drawn the look-up out
+    if (ticket.series) {
+      const code = codeOn(chain.hash, ticket.ticket);
+      const parts = await this.#foundParts.get(code.claim, signal);
+      check(parts.place(code).status === "registered", "the ticket's series is not registered for it");
+    }
+    const lag = await this.#clockLag(signal);
+    checkOpen(codeOn(chain.hash, ticket.ticket), Date.now(), lag); // a server may have drawn its answer out
+    return ticket;
   }
 
   /** What has become of a ticket so far. */
@@ -103,6 +107,16 @@ export class Checker {
   /** @internal */
   finalParts({ claim }: Pick<Place, "claim">, signal: AbortSignal): Promise<Parts> {
     return this.#awaitedParts.get(claim, signal);
+  }
+
+  /**
+   * Also asks for the latest round, which has longer to come than the answers to the client's survey.
+   * A beacon that has halted, or has not begun, proves nothing about the clock.
+   */
+  async #clockLag(signal?: AbortSignal): Promise<number> {
+    const latest = await this.client.latest({ signal }).catch(() => signal?.throwIfAborted());
+    const lag = latest ? +this.client.chain.due(latest.round) - Date.now() : 0;
+    return Math.max(lag, await this.client.clockLag({ signal }));
   }
 
   async #answer(

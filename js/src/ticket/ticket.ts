@@ -136,6 +136,13 @@ export function checkOffer(offered: Document | Ticket, chain: string | Chain, no
   check(!leaf || isSigned(ticket, leaf), "the ticket's organiser has not signed it");
   // It would make the file invalid once the true one is known.
   check(!ticket.result, "the ticket states a result, which no open ticket can have");
-  if (now < +place.closes) return ticket;
-  throw new TallyglassError("too-late", `the ticket's closing second has passed: it was ${place.closes.toJSON()}`);
+  checkOpen(place, now);
+  return ticket;
+}
+
+/** Refuses a ticket that has closed by a clock that is `lag` milliseconds slow. */
+export function checkOpen({ closes }: { closes: Date }, now: number, lag = 0): void {
+  if (now < +closes - lag) return;
+  const hint = lag > 0 ? `; this machine's clock is at least ${lag / 1000} s slow` : "";
+  throw new TallyglassError("too-late", `the ticket's closing second has passed: it was ${closes.toJSON()}${hint}`);
 }

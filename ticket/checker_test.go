@@ -1,0 +1,55 @@
+package ticket
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// A mirror has the rounds of the first block up to the latest, and answers after a delay.
+type mirror struct {
+	*chaintest.Network
+	latest uint64
+	delay  time.Duration
+}
+
+func (m mirror) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	if !delay.Sleep(r.Context(), m.delay) {
+		return nil, r.Context().Err()
+	} else if strings.HasSuffix(r.URL.Path, "/seal") {
+		w.Write(m.Seal(1).JSON())
+	} else {
+		w.Write(m.Open(m.latest).JSON())
+	}
+	return w.Result(), nil
+}
+
+// By the clock, round 2 was due half a minute ago, and the ticket closes between rounds 3 and 4.
+func TestABuyerWithASlowClockRefusesAClosedTicket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := chaintest.New(1, 4, spec.Params{StartMS: time.Now().Add(-150 * time.Second).UnixMilli(),
+			PeriodMS: time.Minute.Milliseconds(), RoundsPerEpoch: 2, EpochsPerBlock: 2})
+		batch := draw.NewOrganiser().NewBatch(n.Reader(), time.Now())
+		must(batch.Add(dice, nil, time.Now().Add(time.Minute)))
+		for latest, want := range map[uint64]error{2: nil, 3: nil, 4: draw.ErrClosed} {
+			for _, takes := range []time.Duration{time.Millisecond, 700 * time.Millisecond} {
+				via := client.WithHTTPClient(&http.Client{Transport: mirror{n, latest, takes}})
+				buyer := NewChecker(must(client.New(n.Reader(), []string{"http://mirror.test"}, via)))
+				if err := buyer.Accept(t.Context(), batch.Ticket(0)); !errors.Is(err, want) {
+					t.Errorf("with round %d out, and answers that take %v: %v", latest, takes, err)
+				}
+			}
+		}
+	})
+}
