@@ -25,6 +25,14 @@ func encoded(label, text string) string {
 // workbook takes each sheet's name and then its rows, as XML. It has two shared strings. Style 1 is bold, 2, 3 and 5 are dates,
 // 4 has a unit, 6 and 7 are codes, 8 is a time, and 9 and 10 disguise a cell.
 func workbook(sheets ...string) string {
+	return workbookWith(`<numFmts><numFmt numFmtId="164" formatCode="dd\.mm"/><numFmt numFmtId="165" formatCode="[Red]0&quot; sold&quot;"/>`+
+		`<numFmt numFmtId="166" formatCode="&quot;A-&quot;000"/><numFmt numFmtId="167" formatCode="00\-00"/>`+
+		`<numFmt numFmtId="168" formatCode=";;;&quot;Zed&quot;"/><numFmt numFmtId="169" formatCode="0&quot;00&quot;"/></numFmts>`+
+		`<fonts><font><b val="0"/></font><font><b/></font></fonts><cellXfs><xf/><xf fontId="1"/><xf numFmtId="14"/><xf numFmtId="164"/>`+
+		`<xf numFmtId="165"/><xf numFmtId="56"/><xf numFmtId="166"/><xf numFmtId="167"/><xf numFmtId="46"/><xf numFmtId="168"/><xf numFmtId="169"/></cellXfs>`, sheets...)
+}
+
+func workbookWith(styles string, sheets ...string) string {
 	const office = "http://schemas.openxmlformats.org/officeDocument/2006/relationships"
 	const main = ` xmlns="http://schemas.openxmlformats.org/spreadsheetml/2006/main"`
 	var file bytes.Buffer
@@ -49,11 +57,7 @@ func workbook(sheets ...string) string {
 	relations("xl/_rels/workbook.xml.rels", parts)
 	add("xl/workbook.xml", "<workbook"+main+` xmlns:r="`+office+`"><sheets>`+names+"</sheets></workbook>")
 	add("xl/sharedStrings.xml", "<sst"+main+"><si><t>Zoë &amp; Co</t></si><si><r><t>Bo </t></r><r><t>Wu</t></r></si></sst>")
-	add("xl/styles.xml", "<styleSheet"+main+`><numFmts><numFmt numFmtId="164" formatCode="dd\.mm"/><numFmt numFmtId="165" formatCode="[Red]0&quot; sold&quot;"/>`+
-		`<numFmt numFmtId="166" formatCode="&quot;A-&quot;000"/><numFmt numFmtId="167" formatCode="00\-00"/>`+
-		`<numFmt numFmtId="168" formatCode=";;;&quot;Zed&quot;"/><numFmt numFmtId="169" formatCode="0&quot;00&quot;"/></numFmts>`+
-		`<fonts><font><b val="0"/></font><font><b/></font></fonts><cellXfs><xf/><xf fontId="1"/><xf numFmtId="14"/><xf numFmtId="164"/>`+
-		`<xf numFmtId="165"/><xf numFmtId="56"/><xf numFmtId="166"/><xf numFmtId="167"/><xf numFmtId="46"/><xf numFmtId="168"/><xf numFmtId="169"/></cellXfs></styleSheet>`)
+	add("xl/styles.xml", "<styleSheet"+main+">"+styles+"</styleSheet>")
 	archive.Close()
 	return file.String()
 }

@@ -5,7 +5,6 @@ package importer
 import (
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,7 +16,7 @@ type style struct {
 	// A code such as "A-"000 has the text around its places for digits, of which the last so many show a zero.
 	around []string
 	zeros  int
-	// A format such as ;;; shows nothing of a number, or of a text.
+	// A format such as ;;; or #,##0, does not show a number, or a text, as it is read.
 	masksNumber, masksText bool
 }
 
@@ -46,8 +45,7 @@ func styleOf(format string) style {
 		}
 	}
 	s := styleOfNumbers(sections[0])
-	s.masksNumber = s.masksNumber && format != ""
-	s.masksText = len(sections) > 3 && !slices.Contains(sections[3], "@")
+	s.masksNumber, s.masksText = format != "" && masksNumber(sections, s), masksText(sections)
 	return s
 }
 
@@ -64,16 +62,25 @@ func styleOfNumbers(tokens []string) style {
 			if token == "0" || s.zeros > 0 {
 				s.zeros++
 			}
-		case token[0] == '"':
-			*text += strings.Trim(token, `"`)
-		case !strings.Contains("[_*", token[:1]):
-			*text += strings.TrimPrefix(token, `\`)
+		default:
+			*text += literalOf(token)
 		}
 	}
 	if !isCode || len(s.around) == 1 || (s.zeros <= 1 && strings.Join(s.around, "") == "") {
-		return style{masksNumber: len(s.around) == 1 && !slices.Contains(tokens, "@")}
+		return style{}
 	}
 	return s
+}
+
+// literalOf returns the text that a token adds to a code.
+func literalOf(token string) string {
+	switch token[0] {
+	case '"':
+		return strings.Trim(token, `"`)
+	case '[', '_', '*':
+		return ""
+	}
+	return strings.TrimPrefix(token, `\`)
 }
 
 // show gives a date as 2031-01-31, and any other number to 15 digits.

@@ -10,7 +10,7 @@ const (
 	merged
 	computed // from other cells
 	date
-	masked // its format shows nothing of its value
+	masked // its format does not show its value
 	unread // a formula with no stored value
 )
 

@@ -229,6 +229,8 @@ func (b *book) readStyles(part string) error {
 			s, isOwn := formats[e.get("numFmtId")]
 			if !isOwn && builtInDate.MatchString(e.get("numFmtId")) {
 				s.look = date
+			} else if !isOwn {
+				s.masksNumber = builtInMask.MatchString(e.get("numFmtId"))
 			}
 			weight, _ := itemAt(fonts, e.get("fontId"))
 			s.look |= weight

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"html"
 	"os"
 	"strings"
 
@@ -105,9 +106,43 @@ func addShown(add adder) {
 	add("tickets that are shown with more digits.xlsx", styled("10", "Name,Weight", "Ann,3"), "? hidden 2")
 	add("tickets that are not shown.xlsx", styled("9", "Name,Weight", "Ann,3"), "Ann 3 | header 1 | hidden row 2", Answers{Rest: "keep"})
 	add("a name that is shown as another.xlsx", names(`"A3"`, `"A3" s="9"`), "? hidden 3")
+	addFormats(add)
 	add("tickets that were computed.xlsx", spelt("2.9999999999999996", "Name,Weight", "Ann,1", "Bo,3"), annAndBo+" | header 1")
 	add("a number as Java spells it.xlsx", spelt("1.234568E7", "Ticket", "3"), "12345680 1 | header 1")
 	add("a bet as Java spells it.xlsx", spelt("3.0", "T1,3"), "T1 3 1", oneOfNine)
+}
+
+// addFormats has a row for each format, which is that of its name in column A, or of its tickets in column B.
+func addFormats(add adder) {
+	addEach := func(name, column string, isHidden bool, formats ...string) {
+		rows := strings.Split("Name,Weight\n"+many(len(formats), "%s,5000"), "\n")
+		cells, codes, styles := sheet(rows[:1+len(formats)]...), "", "<xf/>"
+		var entrants, hidden []string
+		for i, format := range formats {
+			id, isBuiltIn := strings.CutPrefix(format, "number ")
+			if !isBuiltIn {
+				id = fmt.Sprint(164 + i)
+				codes += fmt.Sprintf(`<numFmt numFmtId="%s" formatCode="%s"/>`, id, html.EscapeString(format))
+			}
+			styles += fmt.Sprintf(`<xf numFmtId="%s"/>`, id)
+			cell := fmt.Sprintf(`"%s%d"`, column, i+2)
+			cells = strings.Replace(strings.Replace(cells, cell+` s="0"`, cell, 1), cell, fmt.Sprintf(`%s s="%d"`, cell, i+1), 1)
+			entrants, hidden = append(entrants, strings.Replace(rows[i+1], ",", " ", 1)), append(hidden, fmt.Sprint(" | hidden row ", i+2))
+		}
+		want := strings.Join(entrants, ", ") + " | header 1"
+		if isHidden {
+			want += strings.Join(hidden, "")
+		}
+		add(name, workbookWith("<numFmts>"+codes+"</numFmts><cellXfs>"+styles+"</cellXfs>", "A", cells), want, Answers{Rest: "keep"})
+	}
+	const accounts = `_("$"* #,##0.00_);_("$"* \(#,##0.00\);_("$"* "-"??_);_(@_)`
+	addEach("formats that disguise tickets.xlsx", "B", true, `0,`, `#,##0,`, `#,,`, `0,.0`, `0.0,`, `0"."000`, `"."0`, `"0."0`,
+		`[<100]0;"5"`, `[<100]0;[<1000]0;`, `[<100]0;d`, `#,##0"00"`, `#,##09`, `#,##0"００"`, `"."#,##0`, `0*0`, `[$9-409]0`,
+		`GeneralGeneral`, `0;0;"5"`, `0.0E+0`, `0%`, "number 9")
+	addEach("formats that show tickets.xlsx", "B", false, `General`, `#,##0`, `0.00`, `#,##0" sold"`, `#\ ##0`, `"No."0`, `@`,
+		`[=1]0" ticket";0" tickets"`, `#,##0.00\ [$€-407];[Red]\-#,##0.00\ [$€-407]`, `"Fr. "#,##0`, `0;;`, accounts, "number 3")
+	addEach("formats that disguise a name.xlsx", "A", true, `"Not "@`, `@" Jr"`, `@@`, `0;"Not "@`, `0;0;0;@\2`)
+	addEach("formats that show a name.xlsx", "A", false, `@`, `m/d/yy;@`, `" "@`, `0,`, accounts)
 }
 
 // addWriters has one table as three programs save it. Its last row is of formulas, which only LibreOffice calculates.

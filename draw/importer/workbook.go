@@ -61,16 +61,19 @@ func (r *reading) applyFormats(rows []row, isName func(column int) bool, tickets
 	if len(r.codes)+len(r.looks) == 0 {
 		return
 	}
+	disguises := masked
+	if r.former {
+		disguises |= date // which those rules read as its number
+	}
 	for at, w := range rows {
 		cells := slices.Clone(w.cells)
 		for i, cell := range w.cells {
 			code := r.codes[[2]int{w.number, i}]
-			isDisguised := r.looks.has(w, i, masked) && (isName(i) || i == tickets)
+			isDisguised := r.looks.has(w, i, disguises) && (isName(i) || i == tickets)
 			switch {
 			case code == "":
 			case i == tickets:
-				digits := string(filter([]rune(code), isDigit))
-				isDisguised = isDisguised || numberIn(digits, "") != numberIn(cell, ".")
+				isDisguised = isDisguised || !showsTickets(code, cell)
 			case isName(i) && r.former:
 				isDisguised = true
 			case isName(i):

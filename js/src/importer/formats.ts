@@ -1,21 +1,20 @@
 // Shows a workbook's numbers. It does so alike in every country, since a plan binds the names that come of it.
 import { tidy } from "./cells.js";
 import { DATE } from "./looks.js";
+import { DATE_TOKEN, literalOf, masksNumber, masksText, QUANTITY } from "./masks.js";
 
 export interface Style {
   readonly look: number;
   /** A code such as "A-"000 has the text around its places for digits, of which the last so many show a zero. */
   readonly around?: readonly string[];
   readonly zeros?: number;
-  /** A format such as ;;; shows nothing of a number, or of a text. */
+  /** A format such as ;;; or #,##0, does not show a number, or a text, as it is read. */
   readonly masksNumber?: boolean;
   readonly masksText?: boolean;
 }
 
 const MAX_FORMAT = 255;
 export const BUILT_IN_DATE = /^(1[4-9]|2[0-27-9]|3[0-6]|4[5-7]|5[0-8]|7[1-9]|8[01])$/;
-/** These make a quantity of a number, or choose between formats. */
-const QUANTITY = /^([.,%/@Ee]$|\[[<>=])/;
 
 export function styleOf(format: string): Style {
   if (format.length > 4 * MAX_FORMAT) return { look: 0, masksNumber: true, masksText: true };
@@ -25,23 +24,24 @@ export function styleOf(format: string): Style {
     if (token === ";") sections.push([]);
     else sections.at(-1)!.push(token);
   }
-  return { ...styleOfNumbers(sections[0]), masksText: sections.length > 3 && !sections[3].includes("@") };
+  const style = styleOfNumbers(sections[0]);
+  const first = { isCode: !!style.around, isDate: style.look === DATE };
+  return { ...style, masksNumber: masksNumber(sections, first), masksText: masksText(sections) };
 }
 
 function styleOfNumbers(tokens: string[]): Style {
   const around = [""];
   let [zeros, isCode] = [0, true];
   for (const token of tokens) {
-    if (/^([dmyhs]|\[[hms]+\])$/i.test(token)) return { look: DATE };
+    if (DATE_TOKEN.test(token)) return { look: DATE };
     if (QUANTITY.test(token)) isCode = false;
     else if (/^([0#?]|general)$/i.test(token)) {
       around.push("");
       if (token === "0" || zeros > 0) zeros++;
-    } else if (token[0] === '"') around[around.length - 1] += token.replaceAll('"', "");
-    else if (!"[_*".includes(token[0])) around[around.length - 1] += token.replace(/^\\/, "");
+    } else around[around.length - 1] += literalOf(token);
   }
   const isPlain = !isCode || around.length === 1 || (zeros <= 1 && around.join("") === "");
-  return isPlain ? { look: 0, masksNumber: around.length === 1 && !tokens.includes("@") } : { look: 0, around, zeros };
+  return isPlain ? { look: 0 } : { look: 0, around, zeros };
 }
 
 /** The first is in the year 9992, and the other two are the numbers of 1 January 1970. */

@@ -4,7 +4,7 @@ import type { Row } from "./reading.js";
 export const [BOLD, MERGED, COMPUTED, DATE] = [1, 2, 4, 8];
 /** A formula with no stored value. */
 export const UNREAD = 16;
-/** Its format shows nothing of its value. */
+/** Its format does not show its value. */
 export const MASKED = 32;
 
 export const WHICH_IS_HIDDEN = ", which the workbook hides";

@@ -5,6 +5,7 @@ import sax from "sax";
 import { check, invalid, TallyglassError } from "../errors.js";
 import { tidy } from "./cells.js";
 import { BUILT_IN_DATE, type Style, styleOf } from "./formats.js";
+import { BUILT_IN_MASK } from "./masks.js";
 import { BOLD, DATE } from "./looks.js";
 import { MAX_CELLS, TOO_MANY_CELLS } from "./table.js";
 
@@ -188,7 +189,10 @@ export class Book extends Parts {
         fonts.push(font);
         font = 0;
       } else if (path === "cellXfs xf") {
-        const style = formats.get(format) ?? { look: BUILT_IN_DATE.test(format) ? DATE : 0 };
+        const style = formats.get(format) ?? {
+          look: BUILT_IN_DATE.test(format) ? DATE : 0,
+          masksNumber: BUILT_IN_MASK.test(format),
+        };
         this.styles.push({ ...style, look: style.look | (itemAt(fonts, e.get("fontId")) ?? 0) });
       }
       check(this.styles.length + formats.size <= MAX_STYLES, UNSOUND);

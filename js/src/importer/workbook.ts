@@ -2,7 +2,8 @@
 import { check } from "../errors.js";
 import { quote } from "../json.js";
 import { numberIn } from "./cells.js";
-import { MASKED, WHICH_IS_HIDDEN } from "./looks.js";
+import { DATE, MASKED, WHICH_IS_HIDDEN } from "./looks.js";
+import { ONE_NUMBER } from "./masks.js";
 import { Book } from "./parts.js";
 import type { Reading, Row } from "./reading.js";
 import { type Grid, readGrid } from "./sheet.js";
@@ -31,15 +32,19 @@ export function readSheet(bytes: Uint8Array, r: Reading): Row[] | undefined {
   return rowsOf(grid);
 }
 
+const showsTickets = (code: string, cell: string) =>
+  ONE_NUMBER.test(code) && numberIn(code.replace(/\D/g, "")) === numberIn(cell, ".");
+
 /** Gives each name its code. A row counts as hidden if a format disguises its name or its tickets. */
 export function applyFormats(rows: Row[], r: Reading, names?: number[], tickets = -1): Row[] {
   const { grid } = r;
   if (!grid) return rows;
+  const disguises = r.former ? MASKED | DATE : MASKED; // those rules read a date as its number
   const shown = (row: Row, cell: string, i: number) => {
     const [code, isName] = [grid.codes.get(row.number)?.get(i), names?.includes(i) ?? true];
     if (!isName && i !== tickets) return cell;
-    const differs = code && (isName ? r.former : numberIn(code.replace(/\D/g, "")) !== numberIn(cell, "."));
-    if (differs || grid.looks.has(row, i, MASKED)) r.disguised.add(row.number);
+    const differs = code && (isName ? r.former : !showsTickets(code, cell));
+    if (differs || grid.looks.has(row, i, disguises)) r.disguised.add(row.number);
     return (isName && !r.former && code) || cell;
   };
   return rows.map((row) => ({ ...row, cells: row.cells.map((cell, i) => shown(row, cell, i)) }));
