@@ -60,15 +60,17 @@ func To(ctx context.Context, c *client.Client, round uint64, label string) (*Rec
 	}
 	for {
 		seal, err := c.Seal(ctx, round)
-		due := chain.Due(round).Format(beacon.TimeLayout)
-		switch {
-		case err == nil:
+		if err == nil {
 			return &Recipient{header, seal.Key(round), chain}, nil
-		case !errors.Is(err, client.ErrNotYet):
+		} else if !errors.Is(err, client.ErrNotYet) {
 			return nil, err
-		case time.Until(chain.Due(round)) > chain.Lookahead():
+		}
+		switch reach, err := c.Lookahead(ctx); { // a motion may have changed it
+		case err != nil:
+			return nil, err
+		case time.Until(chain.Due(round)) > reach:
 			return nil, fmt.Errorf("round %d is %w: it is due at %s, and a lock reaches only about %v ahead",
-				round, ErrNotSealed, due, chain.Lookahead().Round(time.Second))
+				round, ErrNotSealed, chain.Due(round).Format(beacon.TimeLayout), reach.Round(time.Second))
 		case time.Until(Deadline(chain, round)) < sealPause:
 			return nil, fmt.Errorf("round %d is %w, and it is now %w for it; choose one later in its block of %d rounds",
 				round, ErrNotSealed, ErrTooLate, chain.RoundsPerBlock())

@@ -41,7 +41,9 @@ func serve(t *testing.T, n *chaintest.Network, latest uint64, seal func(height u
 func mirror(t *testing.T, n *chaintest.Network, latest uint64, seal func(height uint64) []byte) (url string) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/chains/{chain}/v1/rounds/latest", func(w http.ResponseWriter, _ *http.Request) { w.Write(n.Open(latest).JSON()) })
-	mux.HandleFunc("/chains/{chain}/v1/lineage", func(w http.ResponseWriter, _ *http.Request) { w.Write(knowing(n).Lineage()) })
+	mux.HandleFunc("/chains/{chain}/v1/lineage", func(w http.ResponseWriter, r *http.Request) {
+		w.Write(n.LineageJSON(1, r.FormValue("changes") == "true"))
+	})
 	mux.HandleFunc("/chains/{chain}/v1/epochs/{epoch}/seal", func(w http.ResponseWriter, r *http.Request) {
 		if body := seal(n.HeightOf(must(strconv.ParseUint(r.PathValue("epoch"), 10, 64)))); body != nil {
 			w.Write(body)
@@ -139,6 +141,26 @@ func TestALockWaitsForASealWithinTheLookahead(t *testing.T) {
 	})
 	if got := must(Unlock(open(n, 6), "ann", must(Lock(t.Context(), c, 6, "ann", []byte("250"))))); string(got) != "250" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestALockGoesByTheLookaheadOfAMotion(t *testing.T) {
+	n := chaintest.New(5, 4, spec.Params{StartMS: time.Now().Add(-510 * time.Minute).UnixMilli(),
+		PeriodMS: time.Hour.Milliseconds(), RoundsPerEpoch: 2, EpochsPerBlock: 1, LookaheadMS: 3 * time.Hour.Milliseconds()})
+	motion := n.Move(nil, nil)
+	motion.LookaheadMS = 8 * time.Hour.Milliseconds()
+	n.Change(2, spec.Changes{Motion: n.Approve(motion)})
+	var asked atomic.Int64
+	c := serve(t, n, 8, func(height uint64) []byte {
+		if height > 8 || (height == 8 && asked.Add(1) <= 3) {
+			return nil
+		}
+		return n.Seal(height).JSON()
+	})
+	for round, want := range map[uint64]error{16: nil, 18: ErrNotSealed} {
+		if _, err := Lock(t.Context(), c, round, "ann", nil); !errors.Is(err, want) {
+			t.Errorf("round %d: %v", round, err)
+		}
 	}
 }
 

@@ -58,6 +58,9 @@ The locked file shows the length of FILE, so give all bids the same length.`,
 			return err
 		}
 		if round == 0 {
+			if _, err := c.Lookahead(cmd.Context()); err != nil { // a motion may have changed it
+				return err
+			}
 			round = sealedAfter(cmd.Context(), c, *in)
 		}
 		file, err := lock.Lock(cmd.Context(), c, round, label, contents)

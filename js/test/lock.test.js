@@ -23,12 +23,18 @@ test("a secret is wrapped as Go wraps it", () => {
   assert.equal(Buffer.from(wrap(target, Buffer.from(v.wrap.secret, "hex"))).toString("hex"), v.wrap.body);
 });
 
-test("a lock waits for a seal within the lookahead", async (t) => {
-  t.mock.method(Date, "now", () => chain.due(9) - 2 * chain.period - 3000);
+test("a lock waits for a seal within the lookahead that is in force", async (t) => {
+  let reach = 2 * chain.info.genesis.lookahead_ms;
+  const now = chain.due(9) - reach;
+  t.mock.method(Date, "now", () => now);
   const failures = [new TallyglassError("not-yet", "no seal"), new Error("asked again")];
   const seal = () => Promise.reject(failures.shift());
   const client = { chain, latest: async () => ({ round: 1 }), clockLag: async () => 0, seal };
+  client.lookahead = async () => reach;
   await assert.rejects(lock(client, 9, "ann", ""), /asked again/);
+  failures.push(new TallyglassError("not-yet", "no seal"));
+  reach--;
+  await assert.rejects(lock(client, 9, "ann", ""), /reaches only/);
 });
 
 test("only a verified round opens a file", async () => {

@@ -2,7 +2,6 @@
 // lookahead ahead, and rests on an assumption that nobody outside the project has reviewed. See docs/guides/games.md.
 import { randomBytes } from "@noble/hashes/utils.js";
 import { Decrypter, Encrypter, type Identity, type Recipient, Stanza } from "age-encryption";
-import { lookaheadOf } from "../beacon/chain.js";
 import { chainOf, type Round, splitEpoch } from "../beacon/round.js";
 import type { Seal } from "../beacon/seal.js";
 import { concat, toHex } from "../bytes.js";
@@ -41,13 +40,14 @@ const SEAL_PAUSE = 250;
 
 async function awaitSeal(client: Client, round: number, options?: CallOptions): Promise<Seal> {
   const { chain } = client;
-  for (const [due, reach] = [chain.due(round), lookaheadOf(chain.info, chain.committees)]; ;) {
+  for (const due = chain.due(round); ;) {
     try {
       return await client.seal(round, options);
     } catch (error) {
       if (!(error instanceof TallyglassError && error.is("not-yet"))) throw error;
       const refusal = (why: string) =>
         new TallyglassError("not-yet", `round ${round} is not sealed yet${why}`, error.failures);
+      const reach = await client.lookahead(options); // a motion may have changed it
       if (+due - Date.now() > reach) {
         throw refusal(
           `: it is due at ${due.toISOString()}, and a lock reaches only about ${Math.round(reach / 1000)} s ahead`,
