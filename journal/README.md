@@ -320,6 +320,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [TG3](bugs/TG3-buyer-accepts-a-drawn-ticket.md) | A buyer with a slow clock accepted a ticket that was drawn | fixed | a tester |
 | [TO5](bugs/TO5-formats-still-disguise-tickets.md) | Formats with a comma, a point or a condition still disguised a row | fixed | a tester |
 | [TG1](bugs/TG1-lock-keeps-the-old-lookahead.md) | After a motion, locks went by the first lookahead | fixed | a tester |
+| [TG4](bugs/TG4-calls-and-libraries-differ.md) | A relay misread null, and TypeScript refused a small weight | fixed | a tester |
 | [XL2](bugs/XL2-formatted-tickets-ignored.md) | Tickets in a format were ignored | fixed | a tester |
 | [XL3](bugs/XL3-released-plan-invalid.md) | A released plan was invalid with its own file | fixed | a tester |
 | [LM2](bugs/LM2-entrant-like-a-sum.md) | A file passes with an entrant who looks like a sum | fixed | a tester |

@@ -274,3 +274,15 @@ func FuzzCalls(f *testing.F) {
 		}
 	})
 }
+
+func TestADocumentThatIsNullIsLeftOut(t *testing.T) {
+	var find findRequest
+	if err := Decode([]byte(`{"receipt":null,"wait":true}`), &find); err != nil || find.Receipt != nil || !find.Wait {
+		t.Errorf("%+v, %v", find, err)
+	}
+	var p play
+	err := Decode([]byte(`{"commitment":null,"accepted":{"a":null}}`), &p)
+	if err != nil || p.Commitment != nil || string(p.Accepted) != `{"a":null}` {
+		t.Errorf("%+v, %v", p, err)
+	}
+}

@@ -15,7 +15,16 @@ import (
 
 var strictly = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv2.RejectUnknownMembers(true),
 	jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false),
-	jsonv2.WithUnmarshalers(jsonv2.UnmarshalFromFunc(refuseNullInList)))
+	jsonv2.WithUnmarshalers(jsonv2.JoinUnmarshalers(
+		jsonv2.UnmarshalFromFunc(refuseNullInList), jsonv2.UnmarshalFromFunc(skipNullDocument))))
+
+// skipNullDocument leaves out a document that is null, as the library does with any other field.
+func skipNullDocument(in *jsontext.Decoder, _ *json.RawMessage) error {
+	if in.PeekKind() == 'n' {
+		return in.SkipValue()
+	}
+	return errors.ErrUnsupported
+}
 
 // refuseNullInList keeps a missing card or name from becoming an empty one. A field that is null is only left out.
 func refuseNullInList(in *jsontext.Decoder, _ *string) error {

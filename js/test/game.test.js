@@ -45,6 +45,7 @@ for (const [what, play, counts] of [
   ["equal cards", () => source.shuffled("a", [..."aaabbc"]), Array(60).fill(12)],
   ["a sample", () => source.sample("a", 3, 9), Array(504).fill(1)],
   ["a small sample", () => source.sample("a", 2, 40), Array(1560).fill(1)],
+  ["weights that print with an exponent", () => source.pick("a", [1e-7, 2.5e-7, "0.000001"]), [2, 5, 20]],
   ["decimal weights", () => source.pick("a", [79.4, 15, 0, "5.10", 0.5]), [794, 150, 51, 5]],
 ]) {
   test(`the chances of ${what} are exact`, (t) => assert.deepEqual(everyResult(t, play), counts));
@@ -61,7 +62,9 @@ test("misuse is refused", () => {
     () => source.die("a", "6"),
     () => source.die("a", 2.5),
     () => source.shuffled("a", "abc"),
-    () => source.pick("a", [1e-7, 1]),
+    () => source.pick("a", ["1e-7", 1]),
+    () => source.pick("a", [-1e-7, 1]),
+    () => source.pick("a", [1e-300, 1]),
     () => source.pick("a", Array(3).fill(1, 1)),
     () => new Match(parseCommitment(v.commitments[0].text)),
   ]) {

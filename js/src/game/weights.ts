@@ -7,10 +7,16 @@ const DECIMAL = /^(0|[1-9][0-9]*)(?:\.(?=[0-9])([0-9]*?)0*)?$/;
 
 const gcd = (a: number, b: number): number => (b === 0 ? a : gcd(b, a % b));
 
+/** JavaScript writes 0.0000001 as 1e-7. A number that it writes with a positive exponent is too large for a weight. */
+function withoutExponent(weight: number): string {
+  const [, first, rest = "", places] = /^(\d)(?:\.(\d+))?e-(\d+)$/.exec(String(weight)) ?? [];
+  return places ? `0.${"0".repeat(Number(places) - 1)}${first}${rest}` : String(weight);
+}
+
 /** The least whole numbers that are in the same proportion as some decimal ones. */
 export function wholeWeights(weights: readonly (string | number)[]): { whole: number[]; total: number } {
   const parts = Array.from(weights, (weight) => {
-    const text = String(weight);
+    const text = typeof weight === "number" ? withoutExponent(weight) : String(weight);
     const match = text.length <= MAX_SIZE && DECIMAL.exec(text);
     if (match) return { units: match[1], fraction: match[2] ?? "" };
     throw new TypeError(
