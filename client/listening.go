@@ -133,6 +133,10 @@ func (c *listeningClock) afterFunc(allowed time.Duration, then func()) *listenin
 // after is like [time.After], but its channel is closed.
 func (c *listeningClock) after(allowed time.Duration) (over <-chan struct{}, stop func()) {
 	closed := make(chan struct{})
+	if allowed <= 0 {
+		close(closed)
+		return closed, func() {}
+	}
 	return closed, c.afterFunc(allowed, func() { close(closed) }).stop
 }
 

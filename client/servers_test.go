@@ -61,6 +61,9 @@ func respond(status int, body []byte) (*http.Response, error) {
 }
 
 func pause(r *http.Request, d time.Duration) error {
+	if d <= 0 { // in a bubble, two goroutines that set timers for no time can crash the race detector
+		return r.Context().Err()
+	}
 	select {
 	case <-time.After(d):
 	case <-r.Context().Done():
