@@ -46,7 +46,7 @@ func (c *Client) takeCopy(ctx context.Context, mirror int, pairing gate, given s
 }
 
 func (c *Client) open(ctx context.Context, server string, given spec.Copy) (*beacon.Round, error) {
-	seal, err := c.sealOf(ctx, server, given.Number)
+	seal, err := c.sealForCopy(ctx, server, given.Number)
 	if err != nil {
 		return nil, err
 	}

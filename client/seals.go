@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -23,6 +25,8 @@ const keptBlocks = 64
 type blockSeal struct {
 	*beacon.Seal
 	*sealText
+	cameAt time.Time
+	inUse  atomic.Bool // a round has been built from it
 }
 
 // A sealText is the little of a verified seal that hearings need.
@@ -41,7 +45,7 @@ func (c *Client) noteSeal(server string, seal *beacon.Seal) *blockSeal {
 	pin, _ := spec.ParseHeader(follows)
 	text := &sealText{server, seal.FirstEpoch, seal.Certificates, first.Certificates, pin}
 	c.noteProved(server, seal.FirstEpoch/c.chain.EpochsPerBlock()+1, pin, text)
-	return &blockSeal{seal, text}
+	return &blockSeal{Seal: seal, sealText: text, cameAt: time.Now()}
 }
 
 // certificateOf returns what the seal pins for one of its epochs.
@@ -76,7 +80,7 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 		if err != nil || !pins(theirs) {
 			return fmt.Errorf("%w round: its certificate is not the one that the seal pins", beacon.ErrInvalid)
 		}
-		c.seals[(c.heightOf(doc.Round)-1)%keptBlocks].CompareAndSwap(seal, theirs)
+		c.replaceSeal(doc.Round, seal, theirs)
 		seal = theirs
 	}
 	if wanted == 0 { // the latest round is asked for again and again, and needs only one check
@@ -97,6 +101,45 @@ func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*bloc
 	}
 	c.keepSeal(seal)
 	return seal, nil
+}
+
+// sealLasts is for how long a seal is taken to be what its server holds.
+const sealLasts = 3 * time.Second
+
+// mayBeReplaced reports whether a resume may have given a seal's block other certificates since the client read it.
+// The next block's seal settles that. Without it, the sign is that a round of a seal that was read ahead comes late.
+func (c *Client) mayBeReplaced(seal *blockSeal, round uint64) bool {
+	if next := c.heldSeal(round + c.chain.RoundsPerBlock()); next != nil {
+		return next.before != seal.pin.Certificates
+	}
+	if seal.inUse.Load() || age(seal.cameAt, time.Now()) <= sealLasts {
+		return false
+	}
+	c.hearings.mu.Lock()
+	defer c.hearings.mu.Unlock()
+	return c.hearings.clock.byTheChain(len(c.servers)).Sub(c.Due(round)) > sealLasts
+}
+
+// sealForCopy is sealOf for a copy, which does not say what certificate its server gives the round.
+func (c *Client) sealForCopy(ctx context.Context, server string, round uint64) (*blockSeal, error) {
+	seal, err := c.sealOf(ctx, server, round)
+	if err != nil {
+		return nil, err
+	}
+	if c.mayBeReplaced(seal, round) {
+		theirs, err := c.fetchSeal(ctx, server, c.heightOf(round))
+		if err != nil {
+			return nil, fmt.Errorf("the seal of round %d: %w", round, err)
+		}
+		c.replaceSeal(round, seal, theirs)
+		seal = theirs
+	}
+	seal.inUse.Store(true)
+	return seal, nil
+}
+
+func (c *Client) replaceSeal(round uint64, held, theirs *blockSeal) {
+	c.seals[(c.heightOf(round)-1)%keptBlocks].CompareAndSwap(held, theirs)
 }
 
 // keepSeal lets no read of the past push out a seal that the feeds are using.

@@ -139,11 +139,14 @@ func (s *stream) prepare(wanted int) (count int, err error) {
 	}
 	for blocks := 0; blocks < most && count < wanted; blocks++ {
 		round := s.next + uint64(count)
-		_, err := s.sealOf(s.ctx, s.server, round)
+		seal, err := s.sealOf(s.ctx, s.server, round)
 		if errors.Is(err, ErrNotYet) || errors.Is(err, ErrUnavailable) {
 			break
 		} else if err != nil {
 			return 0, err
+		}
+		if s.mayBeReplaced(seal, round) { // if there is a next seal, the end of the halt needs no request
+			_, _ = s.sealOf(s.ctx, s.server, round+perBlock)
 		}
 		count += int(perBlock - (round-1)%perBlock)
 	}

@@ -627,6 +627,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [DR4](bugs/DR4-failed-mirror-counts-as-heard.md) | A mirror that had failed counted as heard | fixed | a review |
 | [XS4](bugs/XS4-failure-covers-later-reads.md) | A hearing in which the honest mirrors failed covered later reads | fixed | a tester |
 | [XS5](bugs/XS5-patience-not-spent.md) | A client gave an honest mirror less than the promised time | fixed | a tester |
+| [TG2](bugs/TG2-client-keeps-a-replaced-seal.md) | After a resume, clients gave rounds whose bytes no server gave | fixed in part | a tester |
 | [XS1](bugs/XS1-replayed-renewal.md) | A renewal that was carried out again made a member erase its keys | fixed | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed in part | a tester |

@@ -63,3 +63,12 @@ export function network(...servers) {
   const client = (known, more) => new Client(knowing(known), urls, { ...options, ...more });
   return { client, connect: (more) => Client.connect(hash, urls, { ...options, ...more }), asked, clock };
 }
+
+/** What a server gives that holds the first block with other certificates. */
+export function swapped() {
+  const other = input("seal", "other pinned certificates of the same headers");
+  const round = JSON.parse(documents["/v1/rounds/1"]);
+  const { header, certificate } = round.proof;
+  round.proof.certificate = JSON.parse(other).epochs[0].slice(header.length, header.length + certificate.length);
+  return { "/v1/epochs/0/seal": other, "/v1/rounds/1": JSON.stringify(round) };
+}

@@ -5,7 +5,19 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Chain, Client } from "tallyglass";
 import * as draw from "tallyglass/draw";
 import { afterListening } from "../dist/client/http.js";
-import { documents, forged, fork, handovers, hash, info, input, knowing, network, rewritten } from "./changing.js";
+import {
+  documents,
+  forged,
+  fork,
+  handovers,
+  hash,
+  info,
+  input,
+  knowing,
+  network,
+  rewritten,
+  swapped,
+} from "./changing.js";
 import { knownBug } from "./known.js";
 import { answerOfLineage, brief, lineageOf } from "./lineage.js";
 import { copyOf, GREETING } from "./stream.js";
@@ -69,10 +81,10 @@ describe("a client", () => {
   });
 
   test("leaves a server that lacks a handover, or forges one, for another", async () => {
-    const swapped = JSON.parse(input("lineage", "a key swapped for the forger's")).handovers;
+    const rekeyed = JSON.parse(input("lineage", "a key swapped for the forger's")).handovers;
     for (const [lineage, code] of [
       [[], "unknown"],
-      [swapped, "invalid"],
+      [rekeyed, "invalid"],
     ]) {
       await assert.rejects(network({ lineage }).client(0).get(13), { code });
       const [bad, good] = [{ lineage: [] }, { lineage: [] }];
@@ -179,15 +191,6 @@ describe("a client", () => {
     const client = net.client(1, { committee: knowing(2).progress.committee });
     await assert.rejects(client.watch().next(), { code: "conflict" });
   });
-
-  /** What a server gives that holds the first block with other certificates. */
-  function swapped() {
-    const other = input("seal", "other pinned certificates of the same headers");
-    const round = JSON.parse(documents["/v1/rounds/1"]);
-    const { header, certificate } = round.proof;
-    round.proof.certificate = JSON.parse(other).epochs[0].slice(header.length, header.length + certificate.length);
-    return { "/v1/epochs/0/seal": other, "/v1/rounds/1": JSON.stringify(round) };
-  }
 
   test("gives a round with the certificate that the next block names, though retired keys have swapped it", async () => {
     const own = swapped();

@@ -104,6 +104,11 @@ export class Hearings {
     return this.#listened.now();
   }
 
+  /** How late a round is, by a clock that the servers can correct. */
+  overdue(round: number): number {
+    return this.#clock.byTheChain() - +this.chain.due(round);
+  }
+
   heightOf(round: number): number {
     return Math.floor((Math.max(1, round) - 1) / this.chain.lineage.params.roundsPerBlock) + 1;
   }

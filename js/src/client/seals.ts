@@ -17,6 +17,8 @@ import type { Get, Servers } from "./servers.js";
 
 /** How many blocks' seals are remembered. */
 const KEPT_BLOCKS = 64;
+/** For how long a seal is taken to be what its server holds, in milliseconds. */
+const SEAL_LASTS = 3000;
 /** The ways in which an honest mirror can fail to give a seal. */
 const EXCUSED = ["not-yet", "overdue", "unavailable", "unknown"] as const;
 
@@ -25,6 +27,8 @@ export class Seals {
   /** Each block's, by its first epoch. */
   readonly #held = new Map<number, Seal>();
   readonly #texts = new WeakMap<Seal, SealText>();
+  /** When each came, until it is used for a copy. A resume may replace one that is read ahead. */
+  readonly #cameAt = new WeakMap<Seal, number>();
 
   constructor(
     readonly chain: Chain,
@@ -63,20 +67,25 @@ export class Seals {
   }
 
   /**
-   * The document of a copy's round, which has passed the screen. If the block has two seals, the copy does not say whose
-   * certificate its mirror serves, so the whole round is read.
+   * The document of a copy's round, which has passed the screen. A copy does not say what certificate its mirror
+   * serves, so the whole round is read if the block has two seals, or a resume may have given it another.
    */
   async complete({ round, opening }: Copy, get: Get): Promise<Uint8Array> {
     const { params } = this.chain.lineage;
     const seal = await this.of(round, get);
     const next = this.#texts.get(this.held(round + params.roundsPerBlock)!);
-    const isKept = !next || next.before === this.#texts.get(seal)!.certificates;
+    const isRecent = Math.abs(Date.now() - (this.#cameAt.get(seal) ?? Date.now())) <= SEAL_LASTS;
+    const isKept = next
+      ? next.before === this.#texts.get(seal)!.certificates
+      : isRecent || this.hearings.overdue(round) <= SEAL_LASTS;
     if (isKept && this.hearings.pins.versions(this.hearings.heightOf(round)).size <= 1) {
+      this.#cameAt.delete(seal);
       const build = builderOf(params, seal.epochs[this.#epochOf(round) - this.#blockOf(round)]);
       return utf8(JSON.stringify(build(round, fromHex(opening))));
     }
     const body = await get(`/v1/rounds/${round}`, MAX_ROUND);
     await this.screen(body, get, round);
+    this.#cameAt.delete(this.held(round) ?? seal);
     return body;
   }
 
@@ -189,6 +198,7 @@ export class Seals {
     const pinned = seal.epochs.map((epoch) => splitEpoch(epoch, rounds_per_epoch).certificate);
     const text = { ...pinIn(seal.pin), mirror, before: pinIn(seal.epochs[0]).certificates, pinned };
     this.#texts.set(seal, text);
+    this.#cameAt.set(seal, Date.now());
     this.hearings.pins.noteProved(mirror, firstEpochOf(seal) / cap + 1, text, text);
     this.hearings.wake();
     this.chain.lineage.throwIfConflict();
