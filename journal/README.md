@@ -252,7 +252,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [G4](bugs/G4-watch-falls-behind.md) | After one pause, a watch fell ever further behind | fixed | a tester |
 | [G5](bugs/G5-committees-cut-short.md) | One mirror cut the list of committees short | fixed | a tester |
 | [G6](bugs/G6-silent-mirrors.md) | Silent mirrors made reads fail while good ones were idle | fixed | a tester |
-| [G7](bugs/G7-burst-of-reads.md) | A burst of reads fails though every mirror is well | fixed | a tester |
+| [G7](bugs/G7-burst-of-reads.md) | A burst of reads fails though every mirror is well | open for distant mirrors | a tester |
 | [G8](bugs/G8-two-streams.md) | Mirrors that held rounds back delayed a watcher for over 5 s | fixed | a tester |
 | [G9](bugs/G9-escape-codes.md) | A mirror could write escape codes to the reader's terminal | fixed | a tester |
 | [G10](bugs/G10-lookahead.md) | The lookahead ignored a motion that had changed it | fixed | a tester |
@@ -638,6 +638,18 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [XS5](bugs/XS5-patience-not-spent.md) | A client gave an honest mirror less than the promised time | fixed | a tester |
 | [TG2](bugs/TG2-client-keeps-a-replaced-seal.md) | After a resume, clients gave rounds whose bytes no server gave | fixed in part | a tester |
 | [XS1](bugs/XS1-replayed-renewal.md) | A renewal that was carried out again made a member erase its keys | fixed | a tester |
+| [CL1](bugs/CL1-seal-by-datagram.md) | A Go client with one mirror hung on a seal that came by datagram | fixed | a tester |
+| [CL2](bugs/CL2-http2-goaway.md) | Behind an HTTP/2 proxy, reads failed for up to 24 s | fixed | two testers |
+| [CL4](bugs/CL4-watch-hangs-on-an-export.md) | A watch on an export hung at the end of a tile | fixed | a tester |
+| [CL5](bugs/CL5-export-read-once-a-second.md) | The Go client read an export at one request a second | fixed | a tester |
+| [CL6](bugs/CL6-gap-on-a-lease.md) | A gap that datagrams could not mend took 6 s for each round | fixed | a tester |
+| [RC3](bugs/RC3-draw-holds-up-its-block.md) | One draw made all rounds of its block wait for a majority | fixed | two testers |
+| [PU10](bugs/PU10-no-proxy-with-a-port.md) | The Go client ignored a port in `NO_PROXY` | fixed | a tester |
+| [PU12](bugs/PU12-missing-files-of-an-export.md) | An export could not be read where a 404 has a `detail` | fixed | a tester |
+| [PU11](bugs/PU11-compressed-export.md) | `verify` called a compressed export invalid | fixed | a tester |
+| [CL3](bugs/CL3-rolling-restart-on-leases.md) | On leases, restarting all mirrors between two rounds delays one by 750 ms | open | a tester |
+| [KB13](bugs/KB13-draws-wait-for-a-majority.md) | A draw waits while half of the listed mirrors are dead | open | a review |
+| [KB25](bugs/KB25-reads-wait-out-a-hearing.md) | With half of the mirrors away, a read takes 2.5 s | open | a review |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |

@@ -1,6 +1,6 @@
 # Open bugs that no test shows yet
 
-Every other open bug has a test that is expected to fail. These need a whole machine, or have only been read in the code. None has been attempted, and none is known to give a wrong value.
+Every other open bug has a test that is expected to fail. Most need a whole machine, or have only been read in the code. None has been attempted, and none is known to give a wrong value.
 
 | ID | what happens | source |
 | --- | --- | --- |
@@ -11,3 +11,6 @@ Every other open bug has a test that is expected to fail. These need a whole mac
 | KB16 | Colluders can have the links of a large committee on protocol 1 closed, and with one delayed member can found a chain on that protocol. | [a review](attacking-pieces-and-sorters.md) |
 | KB18 | Beyond 39 faults, members stay without signing records while colluders ignore their polls. Records that are lost before the first block end the chain. | [the runbook](../docs/RUNBOOK.md#members-stay-without-records-while-blocks-are-agreed) |
 | KB20 | No test runs `tallylab longchain`. A mirror once stopped slowly, and `power-cut` once had round 1 come 5.6 s late. | [CI's page](quick-ci.md) |
+| KB29 | Clients cannot read a lineage of over 2 MiB from an export. | [exports](exports.md) |
+| TP2 | A relay takes up to 6.1 s to start if its first four mirrors hang. | [its page](bugs/TP2-relay-starts-late.md) |
+| TP3 | With most members paused, `Latest` can say "unavailable" for "stale". | [its page](bugs/TP3-unavailable-for-stale.md) |

@@ -8,6 +8,7 @@ package upstream
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -145,7 +146,13 @@ func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]by
 		s.onHeader(response.Header)
 	}
 	body := bytes.NewBuffer(make([]byte, 0, min(max(0, response.ContentLength), history.ServerAnswer)+bytes.MinRead))
-	_, err = body.ReadFrom(io.LimitReader(response.Body, int64(limit)+1))
+	content := io.LimitReader(response.Body, int64(limit)+1)
+	if response.Header.Get("Content-Encoding") == "gzip" { // an object store sends a file as it was uploaded
+		if content, err = gzip.NewReader(content); err != nil {
+			return nil, err
+		}
+	}
+	_, err = body.ReadFrom(io.LimitReader(content, int64(limit)+1))
 	if body.Len() > limit {
 		return nil, wrongLength(path)
 	}

@@ -24,3 +24,5 @@ so after a resume its rounds may still come with either seal's certificates ([AX
 A review of the fix found no way round it. It did not play a swapped certificate.
 
 A second tester ran `tallyglass get`, also with `--transcript` and `--wait`, at a forger from the test kit beside an honest server that took 20 ms. All 48 answers had the honest bytes, and the forger alone gave others.
+
+**Later.** Both clients now also drop a seal that the next block's seal refutes, whether or not its committee has a successor (`TestASealThatAResumeHasReplacedGivesNoMoreRounds`).

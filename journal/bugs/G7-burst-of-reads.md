@@ -1,6 +1,6 @@
 # G7: A burst of reads fails though every mirror is well
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestABurstOf200ReadsSucceeds`, `TestABurstOf1000ReadsSucceeds`
+**State:** open for distant mirrors. **Found by:** a tester. **Test:** `TestABurstOf200ReadsSucceeds`, `TestABurstOf1000ReadsSucceeds`; `TestABurstAtADistantMirrorIsAnswered` is expected to fail
 
 **How it showed.** At mirrors 100 ms away, 19 of 200 reads that were made at once failed with "no answer in time", and over 800 of 1,000.
 

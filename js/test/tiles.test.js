@@ -158,7 +158,8 @@ test("single rounds are read from an export's files, at whichever server has the
   for (const names of [["archive"], ["bucket"], ["strict"], ["site"], ["empty", "empty", "empty", "archive"]]) {
     assert.deepEqual((await elapse(network(...names).client.get(125))).value, rounds[4]);
     assert.deepEqual((await elapse(network(...names).client.wait(126))).value, rounds[5]);
-    assert.equal((await elapse(network(...names).client.get(5))).error.code, "unavailable");
+    const { error } = await elapse(network(...names).client.get(5));
+    assert.equal(error.code, names[0] === "site" ? "malformed" : "unavailable");
   }
 });
 

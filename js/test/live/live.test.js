@@ -48,6 +48,7 @@ describe("against a devnet", { timeout: 240_000 }, () => {
     const id = go(
       "commit",
       ...from,
+      "--weight-column=weight",
       "--winners=20",
       "--alternates=5",
       `--closes=${closes.toJSON()}`,

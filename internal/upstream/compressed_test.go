@@ -1,0 +1,33 @@
+package upstream
+
+import (
+	"compress/gzip"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"tallyglass.example/tallyglass/internal/spec"
+)
+
+func TestAFileThatIsStoredCompressedIsRead(t *testing.T) {
+	file := strings.Repeat("tile", 250)
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		packed := gzip.NewWriter(w)
+		packed.Write([]byte(file))
+		packed.Close()
+	}))
+	defer store.Close()
+	s, err := New(store.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := s.get(t.Context(), "/", 0, len(file)); err != nil || string(got) != file {
+		t.Errorf("it read %.20q, %v", got, err)
+	}
+	if _, err := s.get(t.Context(), "/", 0, len(file)-1); !errors.Is(err, spec.ErrMalformed) {
+		t.Errorf("one byte over the limit gave %v", err)
+	}
+}
