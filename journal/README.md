@@ -650,6 +650,9 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CL3](bugs/CL3-rolling-restart-on-leases.md) | On leases, restarting all mirrors between two rounds delays one by 750 ms | open | a tester |
 | [KB13](bugs/KB13-draws-wait-for-a-majority.md) | A draw waits while half of the listed mirrors are dead | open | a review |
 | [KB25](bugs/KB25-reads-wait-out-a-hearing.md) | With half of the mirrors away, a read takes 2.5 s | open | a review |
+| [TP1](bugs/TP1-late-chain-waits-for-all-mirrors.md) | A chain that starts late waits for every `restore-from` mirror | open | a tester |
+| [TP2](bugs/TP2-relay-starts-late.md) | A relay takes over 5 s to start if its first mirrors hang | open | a tester |
+| [TP3](bugs/TP3-unavailable-for-stale.md) | In a deep halt, `Latest` gives no `StaleError` | open | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |

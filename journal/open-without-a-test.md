@@ -11,6 +11,7 @@ Every other open bug has a test that is expected to fail. Most need a whole mach
 | KB16 | Colluders can have the links of a large committee on protocol 1 closed, and with one delayed member can found a chain on that protocol. | [a review](attacking-pieces-and-sorters.md) |
 | KB18 | Beyond 39 faults, members stay without signing records while colluders ignore their polls. Records that are lost before the first block end the chain. | [the runbook](../docs/RUNBOOK.md#members-stay-without-records-while-blocks-are-agreed) |
 | KB20 | No test runs `tallylab longchain`. A mirror once stopped slowly, and `power-cut` once had round 1 come 5.6 s late. | [CI's page](quick-ci.md) |
+| TP1 | A new chain whose members start after round 1 is due waits for every one of their `restore-from` mirrors. | [its page](bugs/TP1-late-chain-waits-for-all-mirrors.md) |
 | KB29 | Clients cannot read a lineage of over 2 MiB from an export. | [exports](exports.md) |
 | TP2 | A relay takes up to 6.1 s to start if its first four mirrors hang. | [its page](bugs/TP2-relay-starts-late.md) |
 | TP3 | With most members paused, `Latest` can say "unavailable" for "stale". | [its page](bugs/TP3-unavailable-for-stale.md) |

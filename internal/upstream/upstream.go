@@ -148,7 +148,8 @@ func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]by
 	body := bytes.NewBuffer(make([]byte, 0, min(max(0, response.ContentLength), history.ServerAnswer)+bytes.MinRead))
 	content := io.LimitReader(response.Body, int64(limit)+1)
 	if response.Header.Get("Content-Encoding") == "gzip" { // an object store sends a file as it was uploaded
-		if content, err = gzip.NewReader(content); err != nil {
+		content, err = gzip.NewReader(content)
+		if err != nil {
 			return nil, err
 		}
 	}
