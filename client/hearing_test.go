@@ -178,7 +178,7 @@ func TestAFrozenClientTakesNoNewSealUnheard(t *testing.T) {
 func lookingUp() server {
 	rest := serving(registrar(), 1)
 	return func(r *http.Request) (*http.Response, error) {
-		if strings.Contains(r.URL.Path, "/draws/") {
+		if strings.Contains(r.URL.Path, "/draws") {
 			return stamping("lotto", 5)(r)
 		}
 		return rest(r)

@@ -42,14 +42,17 @@ func TestHonestMirrorsThatAreAwayForAWholeHearingLetNoForgeryThrough(t *testing.
 }
 
 func TestMirrorsThatRestartBetweenTwoRoundsDelayNoLease(t *testing.T) {
-	if known.Bug(t, "CL3", `round 11 came \d+ms late`) {
+	if known.Bug(t, "CL3", `round \d+ came [\d.]+ms late`) {
 		return
 	}
 	onFakeClock(t, func(t *testing.T) {
 		l := &lessors{head: current}
 		c, _ := onLeases(t, l)
-		l.started.Add(1)
-		watch(t, c, 11, 11, 250*time.Millisecond)
+		for first := uint64(11); first < 300; first += 5 { // a renewal may by luck come just after a restart
+			time.Sleep(period - 4*step)
+			l.started.Add(1)
+			watch(t, c, first, first+4, 250*time.Millisecond)
+		}
 	})
 }
 

@@ -10,7 +10,7 @@ Every other open bug has a test that is expected to fail. Most need a whole mach
 | KB19 | On a chain for draws, rounds are up to 12 s late with 39 dead, and 19 s with 39 colluding. | [its page](chain-for-draws.md) |
 | KB16 | Colluders can have the links of a large committee on protocol 1 closed, and with one delayed member can found a chain on that protocol. | [a review](attacking-pieces-and-sorters.md) |
 | KB18 | Beyond 39 faults, members stay without signing records while colluders ignore their polls. Records that are lost before the first block end the chain. | [the runbook](../docs/RUNBOOK.md#members-stay-without-records-while-blocks-are-agreed) |
-| KB20 | No test runs `tallylab longchain`. A mirror once stopped slowly, and `power-cut` once had round 1 come 5.6 s late. | [CI's page](quick-ci.md) |
+| KB20 | No test runs `tallylab longchain`. A mirror once stopped slowly, and `power-cut` once had round 1 come 5.6 s late. `TestALeaverThatWasDownErasesItsKeysAndStops` has twice failed on overloaded cores, for no known cause. | [CI's page](quick-ci.md) |
 | TP1 | A new chain whose members start after round 1 is due waits for every one of their `restore-from` mirrors. | [its page](bugs/TP1-late-chain-waits-for-all-mirrors.md) |
 | KB29 | Clients cannot read a lineage of over 2 MiB from an export. | [exports](exports.md) |
 | TP2 | A relay takes up to 6.1 s to start if its first four mirrors hang. | [its page](bugs/TP2-relay-starts-late.md) |
