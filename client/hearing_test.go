@@ -247,7 +247,7 @@ func TestTheRoundOfADrawWaitsForAMajorityToo(t *testing.T) {
 		stamp := chaintest.Must(c.Stamp(t.Context(), id))
 		f.replace(1, dead)
 		for _, other := range []uint64{4, 8} { // by which it forgets who has confirmed the stamp's block
-			time.Sleep(time.Minute)
+			time.Sleep(time.Hour)
 			chaintest.Must(c.Get(t.Context(), stamp.Round+other))
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -422,9 +422,9 @@ func TestADrawHoldsUpNoOtherRoundOfItsBlock(t *testing.T) {
 		f := newFleet(lookingUp(), lookingUp())
 		c := f.clientOf(genesisOf(registrar()))
 		stamp := chaintest.Must(c.Stamp(t.Context(), id))
-		f.servers[1] = dead
+		f.replace(1, dead)
 		for _, other := range []uint64{4, 8} { // by which it forgets who has confirmed the stamp's block
-			time.Sleep(time.Minute)
+			time.Sleep(time.Hour)
 			chaintest.Must(c.Get(t.Context(), stamp.Round+other))
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), promised)

@@ -653,6 +653,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [TP1](bugs/TP1-late-chain-waits-for-all-mirrors.md) | A chain that starts late waits for every `restore-from` mirror | open | a tester |
 | [TP2](bugs/TP2-relay-starts-late.md) | A relay takes over 5 s to start if its first mirrors hang | open | a tester |
 | [TP3](bugs/TP3-unavailable-for-stale.md) | In a deep halt, `Latest` gives no `StaleError` | open | a tester |
+| [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
+| [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |

@@ -28,3 +28,12 @@ All else was only read.
 - The test of upgrades builds a release that needs modules which `go.mod` has dropped. It would fail offline with a cold cache.
 - `TestNoOneUpstreamEndsASoundMirrorBesideFourHonestOnes` does not check that the thief was heard.
 - The expected failures of KB14 and KB28 play a model, so no fix to the product turns them.
+
+## A second review, from 555a3440 to b2988e4f
+
+| change | verdict |
+| --- | --- |
+| "asks every server again after a block" | As strict. Its old fixture required XS4. |
+| "asks every server for its lineage once" | The same assertions, but its clock moved from round 30 to 15, so it no longer covers servers that are behind. Those are now asked again, and the old fixture failed one run of two. |
+| `TestTheRoundOfADrawWaitsForAMajorityToo` | Its sleeps had been cut by mistake, and are back. |
+| The weight `1e-7`; the live test's `--weight-column`; the rest | They follow changed rules, or are as strict, by reading. |

@@ -49,10 +49,15 @@ func (k *Checker) Accept(ctx context.Context, t *draw.Ticket) error {
 	return err
 }
 
+// latestWait is short, since a ticket may close within seconds, and a client may wait for confirmations for ever.
+const latestWait = 2 * time.Second
+
 // clockLag also asks for the latest round, which has longer to come than the answers to the client's survey.
 // A beacon that has halted, or has not begun, proves nothing about the clock.
 func (k *Checker) clockLag(ctx context.Context) (lag time.Duration) {
-	if latest, err := k.client.Latest(ctx); err == nil {
+	brief, cancel := context.WithTimeout(ctx, latestWait)
+	defer cancel()
+	if latest, err := k.client.Latest(brief); err == nil {
 		lag = time.Until(latest.Due)
 	}
 	return max(lag, k.client.ClockLag(ctx))

@@ -1,6 +1,7 @@
 package ticket
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -53,3 +54,27 @@ func TestABuyerWithASlowClockRefusesAClosedTicket(t *testing.T) {
 		}
 	})
 }
+
+func TestABuyerWaitsForNoConfirmationsOfTheLatestRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := chaintest.New(1, 4, spec.Params{StartMS: time.Now().Add(-150 * time.Second).UnixMilli(),
+			PeriodMS: time.Minute.Milliseconds(), RoundsPerEpoch: 2, EpochsPerBlock: 2})
+		batch := draw.NewOrganiser().NewBatch(n.Reader(), time.Now())
+		must(batch.Add(dice, nil, time.Now().Add(time.Minute)))
+		for latest, want := range map[uint64]error{2: nil, 4: draw.ErrClosed} {
+			via := client.WithHTTPClient(&http.Client{Transport: hosts{"good": {n, latest, time.Millisecond},
+				"paused": {n, latest, time.Hour}}})
+			c := must(client.New(n.Reader(), []string{"http://good", "http://paused"}, via, client.WithConfirmations(2)))
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			if err := NewChecker(c).Accept(ctx, batch.Ticket(0)); !errors.Is(err, want) {
+				t.Errorf("with round %d out: %v", latest, err)
+			}
+			cancel()
+		}
+		time.Sleep(time.Hour) // for the last questions to end
+	})
+}
+
+type hosts map[string]mirror
+
+func (h hosts) RoundTrip(r *http.Request) (*http.Response, error) { return h[r.URL.Host].RoundTrip(r) }

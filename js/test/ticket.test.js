@@ -3,6 +3,7 @@ import { appendFileSync, mkdtempSync, rmSync, truncateSync, writeFileSync } from
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Chain, Client, parseId } from "tallyglass";
 import { answerOf, Organiser } from "tallyglass/draw";
 import * as tickets from "tallyglass/ticket";
@@ -52,6 +53,8 @@ test("a buyer with a slow clock refuses a closed ticket", async (t) => {
   await assert.rejects(accept(left), { code: "too-late", message: /slow/ });
   const late = async () => ({ round: chain.roundAt(Date.now() + left) + 1 });
   await assert.rejects(accept(0, late), { code: "too-late" });
+  const unconfirmed = ({ signal }) => sleep(60_000, undefined, { signal }).then(late);
+  assert.deepEqual(await accept(0, unconfirmed), JSON.parse(ticket));
 });
 
 test("a code is read as it was typed, and is never an ID", () => {

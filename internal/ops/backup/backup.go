@@ -87,12 +87,17 @@ func read(file string) (contents, error) {
 	if err != nil {
 		return contents{}, err
 	}
-	saved, archive := contents{seeds: Seeds{}}, tar.NewReader(bytes.NewReader(data))
+	unread := bytes.NewBuffer(data)
+	saved, archive := contents{seeds: Seeds{}}, tar.NewReader(unread)
 	homes, isMixed := map[string]Seeds{}, false // by the path before "keys/"
 	// Without its closing zeros, an archive that was cut between two files would pass for whole.
 	for isWhole := bytes.HasSuffix(data, make([]byte, 1024)); isWhole; {
 		header, err := archive.Next()
 		if err == io.EOF && len(homes) > 0 {
+			if len(bytes.Trim(unread.Bytes(), "\x00")) > 0 {
+				return contents{}, fmt.Errorf("%s goes on after the end of its archive, as joined ones do; "+
+					"give each archive by itself", file)
+			}
 			for _, seeds := range homes {
 				if isMixed || !maps.Equal(seeds, saved.seeds) {
 					return contents{}, fmt.Errorf("%s holds key folders that differ, as those of two chains do; "+

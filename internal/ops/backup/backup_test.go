@@ -174,6 +174,7 @@ func TestAnArchiveOfTwoKeyFoldersIsNotTakenForOne(t *testing.T) {
 		"tar -cf old.tar keys b/keys":                       {},
 		hasRenewed + "tar -cf old.tar b/keys keys":          {},
 		"tar -cf old.tar -C b keys; tar -rf old.tar keys":   {},
+		"(tar -c keys; tar -c -C b keys) >old.tar":          {},
 		"tar -cf old.tar other keys":                        {isRead: true},
 		"cp keys/secret.key b/keys; tar -cf old.tar b keys": {true, true},
 	} {

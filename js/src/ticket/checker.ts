@@ -10,6 +10,8 @@ import { codeOn, idOf, Parts, type TicketAnswer, type TicketQuery } from "./part
 import { checkOffer, checkOpen, type Ticket } from "./ticket.js";
 
 const MOST_SHARED = 1024;
+/** A ticket may close within seconds, and a client may wait for confirmations for ever. */
+const LATEST_WAIT = 2000;
 
 /** Gets each value once, however many callers wait for it, and stops when the last has left. It keeps final values. */
 class Shared<K, V> {
@@ -114,7 +116,8 @@ export class Checker {
    * A beacon that has halted, or has not begun, proves nothing about the clock.
    */
   async #clockLag(signal?: AbortSignal): Promise<number> {
-    const latest = await this.client.latest({ signal }).catch(() => signal?.throwIfAborted());
+    const reading = this.client.latest({ signal: AbortSignal.timeout(LATEST_WAIT) }).catch(() => undefined);
+    const latest = await orAbort(reading, signal);
     const lag = latest ? +this.client.chain.due(latest.round) - Date.now() : 0;
     return Math.max(lag, await this.client.clockLag({ signal }));
   }
