@@ -113,6 +113,24 @@ func TestARemovedWaitingFolderLosesNothing(t *testing.T) {
 	needReceipts(t, c, organiser, dir, code)
 }
 
+func TestABatchOfWhichOnlyTheSpareIsLeftIsTakenUp(t *testing.T) {
+	t.Parallel()
+	c, link, _ := live(t, 1)
+	link.losing.Store(true)
+	organiser, dir := draw.NewOrganiser(), t.TempDir()
+	office := must(Open(t.Context(), c, organiser, dir))
+	code := must(office.Submit(dice, nil)).Code
+	must(0, office.Close())
+	must(0, os.RemoveAll(filepath.Join(dir, waitingDir)))
+	office = must(Open(t.Context(), c, organiser, dir))
+	defer office.Close()
+	office.mu.Lock()
+	defer office.mu.Unlock()
+	if office.batches[code.ID()] == nil {
+		t.Error("the next office does not send the claim")
+	}
+}
+
 func TestASpareGoesOnlyLongAfterItsBatchIsRetired(t *testing.T) {
 	t.Parallel()
 	c, _, _ := live(t, 1)

@@ -11,6 +11,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -106,6 +107,21 @@ func (f *folder) waiting() (map[beacon.DrawID][]string, error) {
 		}
 	}
 	return paths, err
+}
+
+// unretired returns the batches that are waiting, and those of which only the spare is left.
+func (f *folder) unretired() ([]beacon.DrawID, error) {
+	waiting, err := f.waiting()
+	ids := slices.Collect(maps.Keys(waiting))
+	spares, _ := os.ReadDir(filepath.Join(f.dir, spareDir))
+	for _, spare := range spares {
+		if id, ok := idIn(spare.Name()); ok && waiting[id] == nil {
+			if _, err := os.Stat(f.pathOf(retiredDir, id)); errors.Is(err, fs.ErrNotExist) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids, err
 }
 
 // read returns a batch's copies, of which the first has the most draws. It fails if none has any.

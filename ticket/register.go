@@ -112,8 +112,8 @@ func (o *Office) await(b *batch) {
 
 // inherit takes up the batches that an earlier run has left. It fails only if the folder is not this office's to use.
 func (o *Office) inherit() error {
-	waiting, err := o.folder.waiting()
-	for id := range waiting {
+	ids, err := o.folder.unretired()
+	for _, id := range ids {
 		switch _, err := o.batchOf(id); {
 		case errors.Is(err, draw.ErrOtherKey), errors.Is(err, beacon.ErrWrongChain), errors.Is(err, fs.ErrPermission):
 			return err

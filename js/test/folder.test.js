@@ -111,6 +111,15 @@ test("a removed folder of waiting batches loses nothing", async (t) => {
   assert.equal(Batch.read(organiser, all.chain, fs.readFileSync(path)).claim, claim);
 });
 
+test("a batch of which only the spare is left is taken up", async (t) => {
+  const folder = await newFolder(t);
+  await withOffice(t, folder.dir, (sell) => sell());
+  const claims = new Set((await folder.waiting()).keys());
+  fs.rmSync(join(folder.dir, "waiting"), { recursive: true });
+  assert.equal(claims.size, 1);
+  assert.deepEqual(await folder.unretired(), claims);
+});
+
 test("a running office asks for the lookahead again", async (t) => {
   await withOffice(t, (await newFolder(t)).dir, async (sell) => {
     const { mock } = t.mock.method(client, "lookahead");

@@ -89,6 +89,16 @@ export class Folder {
     return paths;
   }
 
+  /** The batches that are waiting, and those of which only the spare is left. */
+  async unretired(): Promise<Set<string>> {
+    const claims = new Set((await this.waiting()).keys());
+    for (const name of await namesIn(`${this.dir}/spare`).catch(() => [])) {
+      const claim = claimIn(name)?.claim;
+      if (claim && (await lstat(this.path("done", claim)).then(() => false, isMissing))) claims.add(claim);
+    }
+    return claims;
+  }
+
   /** A batch's copies, of which the first has the most draws. It fails if there are only unreadable ones. */
   async read(claim: string): Promise<Copy[]> {
     const copies = await this.#readCopies(claim);

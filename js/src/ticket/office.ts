@@ -75,7 +75,7 @@ export class Office {
     const office = new Office(client, folder, await organiser.platformKey());
     await folder.lock(options.signal);
     try {
-      for (const claim of (await folder.waiting()).keys()) await office.#inherit(claim);
+      for (const claim of await folder.unretired()) await office.#inherit(claim);
     } catch (error) {
       await office.close();
       throw error;
