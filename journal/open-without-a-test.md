@@ -15,3 +15,6 @@ Every other open bug has a test that is expected to fail. Most need a whole mach
 | KB29 | Clients cannot read a lineage of over 2 MiB from an export. | [exports](exports.md) |
 | TP2 | A relay takes up to 6.1 s to start if its first four mirrors hang. | [its page](bugs/TP2-relay-starts-late.md) |
 | TP3 | With most members paused, `Latest` can say "unavailable" for "stale". | [its page](bugs/TP3-unavailable-for-stale.md) |
+
+**More on KB20.** On d89be898, `bad-proposals` and `flap` failed because round 1 came 4.6 and 4.3 s late, before either's faults began. The promise check was sharing the machine, whose load was over 100. Both chains had started in the same second,
+and a third chain's member took 1.8 s just then for a step that took others 0.2 s. That points to a stall of the whole machine, but does not prove it. Both scenarios had passed on 555a3440.
