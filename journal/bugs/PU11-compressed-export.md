@@ -9,3 +9,5 @@
 **Fix.** Such a body is decoded. The answer's limit holds both before and after.
 
 **Cost.** An upstream can fill an answer's limit with fewer bytes of its own.
+
+**What is left.** In the tester's script, `verify` now ends with status 2. So it no longer calls the export invalid, but it does not verify it yet.
