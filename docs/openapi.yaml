@@ -3,7 +3,8 @@ info:
   title: Tallyglass
   version: "1"
   description: |
-    Members and mirrors serve the same API, and the same bytes. Read from mirrors.
+    Members and mirrors serve the same API, and the same bytes for a round, transcript or tile.
+    Seals, handovers and stamps may differ in a certificate. Read from mirrors.
     No answer needs to be trusted: SPEC.md says how to verify each, and defines
     the binary forms that `binary=true` or `Accept: application/octet-stream` selects.
 
@@ -14,6 +15,7 @@ info:
     Programs should put `/chains/{chain}` before each path. An address may come to
     serve a new chain, so only such URLs are marked as immutable. One that names
     another chain gets 404, and the problem's `chain` is the one that is served.
+    That holds for every path, and is not repeated below.
 
     A server fetches the newest rounds first, and replaces damaged ones while it
     serves, so it may have holes anywhere. What lies in one gets 503. A range or a
@@ -224,7 +226,7 @@ paths:
     get:
       operationId: tile
       summary: A run of past rounds with all that proves them, as one file
-      description: A tile has 120 rounds with the default settings, and exists once its last round is out.
+      description: A tile has 120 rounds with the default settings. It exists once its last round is out and the next block is sealed.
       parameters:
         - {name: tile, in: path, required: true, schema: {type: integer, minimum: 0}}
       responses:
@@ -412,6 +414,7 @@ paths:
                   operator_key_replaced: {type: boolean, description: "The member's seat has got another operator key and has kept its node keys, as after a theft of both."}
                   keeps_old_keys: {type: boolean, description: "The member has not erased its retired node keys, since too few peers have confirmed their handover."}
                   members: {type: array, items: {type: object}}
+        "400": {$ref: "#/components/responses/Wrong"}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
   /v1/evidence/{name}:
@@ -427,6 +430,7 @@ paths:
           content:
             application/json:
               schema: {type: object}
+        "400": {$ref: "#/components/responses/Wrong"}
         "404":
           description: This server holds no such proof.
           content: *problem
@@ -505,7 +509,7 @@ components:
       schema: {type: boolean, enum: [true]}
   headers:
     ETag:
-      description: Follows from the bytes, so all servers agree on it.
+      description: Follows from the bytes, so servers that give the same bytes agree on it.
       required: true
       schema: {type: string}
     Cache-Control:

@@ -45,7 +45,7 @@ func Example() {
 	}
 	published := plan.Hash() // now, and where it cannot be changed
 
-	// Seven minutes later.
+	// Ten minutes later.
 	receipt, err := plan.Run(chain, nil, round, list, 0)
 	if err != nil {
 		log.Fatal(err)

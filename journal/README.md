@@ -167,6 +167,9 @@ Many entries below are marked with their version. The older ones may use [names 
 
 ## Reading it
 - [What each version changed](versions.md)
+- [What the promises traded](promises-traded.md)
+- [Where the documents disagreed](contradictions.md)
+- [Remainders that no test shows](remainders.md)
 - [Folders and names, and the product's size](folders-and-names.md) (version 2)
 - [A newcomer's trial of the documents](newcomer-trial.md) (version 2)
 - [A second trial: calls, exports, setting up and Solidity](second-trial.md)

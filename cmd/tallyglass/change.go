@@ -26,7 +26,7 @@ type beaconFlags struct {
 func (f *beaconFlags) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.config, "config", "",
-		"the member's TOML `FILE`, for the flags that are not given (default $TALLYGLASS_CONFIG)")
+		"the member's TOML `FILE`, for the flags that are not given (default $TALLYGLASS_CONFIG, or the installed one)")
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE`")
 	flags.StringVar(&f.keys, "keys", "", "the member's `DIR` of keys")
 	flags.StringVar(&f.url, "url", "", "the `URL` of a running member or a mirror (default: the member's own)")
@@ -94,7 +94,7 @@ func renewCommand() *cobra.Command {
 	var plan change.RenewalPlan
 	var operator, out string
 	cmd := &cobra.Command{
-		Use:   "renew --config FILE",
+		Use:   "renew",
 		Short: "Make new keys for a seat, and a renewal to sign",
 		Long: `Make new node keys in the member's key folder, and write a renewal for them. Nothing
 changes until that has been signed with "tallyglass sign", offline, and handed in with
@@ -153,7 +153,7 @@ type motionFlags struct {
 func motionCommand() *cobra.Command {
 	var f motionFlags
 	cmd := &cobra.Command{
-		Use:   "motion --config FILE [--add CARD] [--remove NAME] ...",
+		Use:   "motion [--add CARD] [--remove NAME] ...",
 		Short: "Draft a change of members or of timing, for the operators to sign",
 		Long: `Draft a motion, and check it against the running beacon. Anybody may do this. The motion
 is carried if a quorum of the operators, and every newcomer, sign it with "tallyglass sign",
@@ -221,7 +221,7 @@ func (f *motionFlags) run(cmd *cobra.Command) (err error) {
 func submitCommand() *cobra.Command {
 	var f beaconFlags
 	cmd := &cobra.Command{
-		Use:   "submit --config FILE FILE...",
+		Use:   "submit FILE...",
 		Short: "Check a signed renewal or motion, and hand it to your member",
 		Long: `Make the checks of "tallyglass doctor change", and put the request in the member's key
 folder. The member passes it on to the others until a block holds it, and also does

@@ -13,11 +13,13 @@ import (
 func doctorCommand() *cobra.Command {
 	var f memberFlags
 	cmd := &cobra.Command{
-		Use:   "doctor --config FILE",
+		Use:   "doctor",
 		Short: "Check a member's keys, genesis, peers, clock, disk and file limit",
 		Long: `Check that a member could run here. It takes the settings of "tallyglass member",
 and is safe while that runs. Run it as the same user, since it also checks that the
-user may use all that is in the folders. The exit status is 1 if a check fails.`,
+user may use all that is in the folders. The exit status is 1 if a check fails.
+
+Unless you name other settings, it checks the installed ones.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := f.check(cmd); err != nil {
@@ -44,7 +46,7 @@ user may use all that is in the folders. The exit status is 1 if a check fails.`
 
 	var m mirrorFlags
 	mirror := &cobra.Command{
-		Use:   "mirror --config FILE",
+		Use:   "mirror",
 		Short: "Check a mirror's upstreams, clock, disk and file limit",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -64,7 +66,7 @@ user may use all that is in the folders. The exit status is 1 if a check fails.`
 func doctorChangeCommand() *cobra.Command {
 	var f beaconFlags
 	cmd := &cobra.Command{
-		Use:   "change --config FILE FILE...",
+		Use:   "change FILE...",
 		Short: "Check a renewal or a motion before it is sent",
 		Long: `Say what a signed renewal or a motion would do, and make every check that
 "tallyglass submit" makes, but send nothing. For a motion, name the draft and

@@ -48,7 +48,7 @@ func drawCommitCommand() *cobra.Command {
 		Use:   "commit --url URL --chain HASH --entrants FILE --winners N --out plan.json",
 		Short: "Bind the entrants, the method and the time into a plan, and register it",
 		Long: `Commit writes a plan, registers it on the chain, and prints the draw's ID on stdout.
-That takes about two minutes, and the draw comes about seven minutes later. Your
+That takes about two minutes, and the draw comes about five minutes later. Your
 entrants must have the ID before the closing time; "draw id" gives it in advance.
 If the command is interrupted, run it again: it goes on with the same plan.
 

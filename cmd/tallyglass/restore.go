@@ -28,7 +28,7 @@ type restoreFlags struct {
 func restoreCommand() *cobra.Command {
 	var f restoreFlags
 	cmd := &cobra.Command{
-		Use:   "restore --from URL (--config FILE | --genesis FILE --dir DIR)",
+		Use:   "restore --from URL [--config FILE | --genesis FILE --dir DIR]",
 		Short: "Refill a member's data folder from mirrors, and check all that they give",
 		Long: `Restore fetches whatever the data folder of a stopped member lacks, the newest
 first. Each record is checked against the genesis before it is stored. Since retired
@@ -51,7 +51,8 @@ could not be finished.`,
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.from, "from", nil,
 		"the `URL` of a mirror or member; repeat it (default: the member's restore-from)")
-	flags.StringVar(&f.config, "config", "", "the member's TOML `FILE`, for the flags that are not given")
+	flags.StringVar(&f.config, "config", "",
+		"the member's TOML `FILE`, for the flags that are not given (default $TALLYGLASS_CONFIG, or the installed one)")
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE`")
 	flags.StringVar(&f.dir, "dir", "", "the member's data `DIR`")
 	// Fetching only the recent past took 1.0 and 1.8 s, where the rest took 229 and 271 s. It is off because it leaves

@@ -26,7 +26,8 @@ func signCommand() *cobra.Command {
 		Use:   "sign --key FILE.key FILE...",
 		Short: "Sign a card, a renewal or a motion with an operator key, offline",
 		Long: `Check a file from "tallyglass keygen", "renew" or "motion", say in plain words what it
-would do, and sign it if you agree. It needs no network, no clock and no other file.
+would do, and sign it if you agree. It needs no network and no clock. A motion needs
+--lineage if your operator key is newer than its draft.
 
 The words come from the checked keys and numbers alone. What no check can tell is whose
 keys they are. So compare each fingerprint with the one that its owner has announced.

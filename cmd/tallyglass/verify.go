@@ -27,6 +27,7 @@ Verify says which rounds it covers, or names a file that is altered, missing or 
 FILE, or "-" for standard input, is a round or a transcript as served, or rounds with no
 gap, as from "watch --json" or /v1/rounds?from=. Every field is checked. INFO.json is
 the body of /v1/info. Unless you trust where that came from, give --chain too.
+That proves the value. A FILE holds no seal, so any quorum's certificate passes in it.
 
 If the members or their keys have ever changed, a FILE needs --lineage. The newer it is,
 the better: it shows which keys have retired, and can sign no later round.

@@ -1,6 +1,6 @@
 // Waits for a round and rolls a die, through a relay on this machine. With Mono:
 //
-//     mcs -r:System.Net.Http -r:System.Runtime.Serialization Die.cs && mono Die.exe http://127.0.0.1:8081
+//     mcs -r:System.Net.Http -r:System.Runtime.Serialization Die.cs && mono Die.exe http://127.0.0.1:8071
 using System;
 using System.IO;
 using System.Net.Http;

@@ -12,7 +12,7 @@ import java.util.Map;
 /**
  * Waits for a round and rolls a die, through a relay on this machine.
  *
- * <pre>java -cp /usr/share/java/gson.jar Die.java http://127.0.0.1:8081</pre>
+ * <pre>java -cp /usr/share/java/gson.jar Die.java http://127.0.0.1:8071</pre>
  */
 final class Die {
   // A proxy could change the answers, so none is used.

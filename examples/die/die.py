@@ -1,6 +1,6 @@
 """Waits for a round and rolls a die, through a relay on this machine.
 
-    python3 die.py http://127.0.0.1:8081
+    python3 die.py http://127.0.0.1:8071
 """
 
 import json

@@ -71,7 +71,7 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 			"/", "/?utm_source=x", "/live", "/live?utm_source=x",
 			"/v1/lineage", "/v1/lineage?from=2&changes=true", "/v1/lineage?changes=1", "/v1/lineage?heights=1,9999",
 			"/v1/draws/" + id, "/v1/draws/x", "/d/" + id, "/d/x?utm_source=x",
-			"/v1/status", "/v1/evidence/held", "/v1/evidence/other",
+			"/v1/status", "/v1/status?x", "/v1/evidence/held", "/v1/evidence/held?x", "/v1/evidence/other",
 			"/healthz", "/healthz?x", "/v1/info", "/v1/info?x", "/v1/rounds/latest", "/v1/rounds/1?wait=1s", "/v1/rounds/99", "/v1/rounds/0",
 			"/v1/rounds/latest?held=true", "/v1/rounds/1?held=true",
 			"/v1/rounds/1/transcript", "/v1/rounds/99/transcript", "/v1/rounds/0/transcript",

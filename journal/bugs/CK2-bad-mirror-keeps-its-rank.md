@@ -12,3 +12,5 @@ The tests' mirrors keep the old delays of 200 and 150 ms. P31 and P43 allow 250 
 
 **What is left.** The new rank still waits for the next request. To pass the test of silence, rank 1 would have to ask for two events at a time. For 40,000 clients that is 18,000 more requests a round, just at its peak (calculated),
 to save an eighth of them 55 ms for half a minute after a failure. Ending a request early costs a handshake instead, which `lab/storm` forbids. Neither was built.
+
+Several silent mirrors cost 55 ms each. With seven of eight paused, real watchers lagged by up to 417 ms, though the Go client promises a quarter of a second, and TypeScript 150 ms.

@@ -1,0 +1,34 @@
+# Remainders that no test shows
+
+Some pages of bugs, even of fixed ones, end with a case that is left. We searched them for such cases, and put each into the row of [the known issues](../README.md#known-issues) that has its cause.
+That row's test shows the cause, but not these cases. Unless a figure is given, they were read and not run.
+
+| row | the case | from |
+| --- | --- | --- |
+| M1 | The guard is lifted by a mirror that went down after the snapshots, by one of `bd7d54a`, or by a member that is named as a mirror. | [XK4](bugs/XK4-mirror-vouches-for-old-disks.md) |
+| M1 | `resume` is given false numbers. | [DR7](bugs/DR7-unsafe-resume.md) |
+| G3 | A mirror that returns is not heard at once. | [G3](bugs/G3-retired-keys.md) |
+| G3 | The page, a client with one mirror and an offline check can compare nothing. | [Q6](bugs/Q6-retired-keys-forge-their-past.md) |
+| FO3 | Thieves run a mirror's pin or majority, or meet a frozen member among 4, 5 or 7. | [a review](attacking-notices-and-hearings.md) |
+| KB1 | Thieves have an undrawn raffle refunded. | [XS3](bugs/XS3-forged-epoch-locks-the-stakes.md) |
+| KB28 | Nothing refuses going back to `a16f3d4` after a notice. | [C36](contradictions.md) |
+| KB3 | A mirror with a slow clock follows liars. | [KB5](bugs/KB5-slow-clock-denies-rounds.md) |
+| XL1 | Colours, conditional formats, or a format such as `0" thousand"` disguise a cell. | [TO5](bugs/TO5-formats-still-disguise-tickets.md) |
+| TG2 | A copy comes from a mirror that still serves the replaced seal. | [TG2](bugs/TG2-client-keeps-a-replaced-seal.md) |
+| KB21 | 500 clients on each core were 16.6 s late after a halt. | [R12](bugs/R12-crowd-collapses.md), and [a run](results/promises.md) |
+| CO3 | In a beacon that has shrunk, a member that loses its keys' disk needs the first committee's count of witnesses. | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) |
+| LB2 | A block that very few members hold is found slowly. | [LB1](bugs/LB1-large-block-never-arrives.md) |
+| KB25 | With no majority, a relay's first read of a distant round can get 503. | [RC2](bugs/RC2-relay-has-no-past.md) |
+| G7 | Thousands of reads at once fail at near mirrors too. | [G7](bugs/G7-burst-of-reads.md) |
+| KB24 | Several networks take all of a relay's workers while a mirror hangs. | [SV3](bugs/SV3-one-reader-blocks-the-past.md) |
+| RE3 | The flood comes from thousands of other networks. | [RE3](bugs/RE3-flood-hides-old-draws.md) |
+| H9 | In a browser, look-ups hold all four places at a server. | [RE1](bugs/RE1-reads-wait-behind-look-ups.md) |
+| CK2 | With seven mirrors of eight paused, real watchers lagged by up to 417 ms, from 59. With one paused it was 107 ms (one run of each). | [C6](contradictions.md) |
+| PG13 | A changed salt passes if no other file has the true one. | [PG5](bugs/PG5-forged-files-checked.md) |
+
+These have a cause of their own, and no test at all:
+
+- Without hard links, or if it takes over a week, [a copy of a running office](bugs/TO2-live-copy-misses-a-batch.md) can miss a batch. [An old copy](bugs/XO2-shortened-file-retired.md) that is put over a finished batch destroys it.
+- Without hard links, a killed `draw commit` can leave [half a key or plan](bugs/W9-empty-key-or-plan.md).
+- A second resume that is stopped just as its member is killed can [outlive its cancelling](bugs/UK5-resume-outlives-its-cancelling.md).
+- `verify` cannot check [an export that is stored in gzip](bugs/PU11-compressed-export.md).
