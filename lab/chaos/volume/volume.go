@@ -43,9 +43,13 @@ func Unsupported() error {
 	return nil
 }
 
-// New makes and mounts a volume at dir. Its image is a sparse file beside dir.
-func New(dir string, size int64) (*Volume, error) {
-	v := &Volume{dir}
+// headroom keeps ext4 from thinking itself short of space, which it does below 32 KiB times the square of the cores.
+// It would then allocate at each write, and the sync of any file would save the lengths of all.
+const headroom = 2 << 30
+
+// New makes and mounts a volume at dir, with room for so many bytes and more. Its image is a sparse file beside dir.
+func New(dir string, room int64) (*Volume, error) {
+	v, size := &Volume{dir}, room+headroom
 	if err := errors.Join(os.Mkdir(dir, 0o755), os.WriteFile(v.image(), nil, 0o600), os.Truncate(v.image(), size)); err != nil {
 		return nil, err
 	}
