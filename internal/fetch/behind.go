@@ -33,17 +33,18 @@ func (f *Fetcher) Behind(height uint64) bool {
 	return height < known || (f.awaitsServers() && (height == known || heard < len(f.Servers)))
 }
 
-// vouchesThrough returns the greatest height at which a server's word that the chain ends there counts. ok is false if
-// there is none. A mirror that has only caught up may have done so from restored members, so it must have been in touch
-// while that block was agreed, or the one before: the last may have been on its way when all lost power.
-func (f *Fetcher) vouchesThrough(ctx context.Context, s *upstream.Server) (height uint64, ok bool) {
+// vouchesFor returns the heights at which a server's word that the chain ends there counts. ok is false if there are
+// none. A mirror that has only caught up may have done so from restored members, so it must have been in touch while
+// that block was agreed, or the one before: the last may have been on its way when all lost power.
+// One that was in touch for a later block has lost its store.
+func (f *Fetcher) vouchesFor(ctx context.Context, s *upstream.Server) (least, most uint64, ok bool) {
 	followed, says, err := s.Followed(ctx, f.Chain)
 	if refusal, refused := errors.AsType[*upstream.Refusal](err); refused && refusal.NotYet {
-		return math.MaxUint64, f.Hearings.Now().Before(f.Chain.Due(1))
+		return 0, math.MaxUint64, f.Hearings.Now().Before(f.Chain.Due(1))
 	} else if err != nil || !says {
-		return math.MaxUint64, err == nil
+		return 0, math.MaxUint64, err == nil
 	}
-	return followed + 1, followed > 0
+	return followed, followed + 1, followed > 0
 }
 
 // HoldsUp reports whether the servers are why a member that has heard its peers does not vote yet.

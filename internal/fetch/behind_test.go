@@ -113,7 +113,7 @@ func TestAServerThatIsCatchingUpEndsNoWaitForTheOthers(t *testing.T) {
 
 // The member is back at height 5, and so is the one mirror that answers. The other may have newer blocks.
 func TestAMirrorThatHasOnlyCaughtUpEndsNoWaitForTheOthers(t *testing.T) {
-	for followed, counts := range map[uint64]bool{0: false, 3: false, 4: true, 5: true} {
+	for followed, counts := range map[uint64]bool{0: false, 3: false, 4: true, 5: true, 6: false, 17: false} {
 		mirror := apitest.Start(t, func(c *api.Config) { c.Followed = func() uint64 { return followed } })
 		mirror.Open(16)
 		if level := weigh(t, mirror); level != counts {

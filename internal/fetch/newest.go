@@ -147,9 +147,10 @@ func (f *Fetcher) copyAndWeigh(ctx context.Context, s *upstream.Server) (level b
 	if f.Member == nil {
 		return true, f.CopyNewest(ctx, s)
 	}
-	through, vouches := f.vouchesThrough(ctx, s) // first, so that the copy is of a server that has caught up
+	least, most, vouches := f.vouchesFor(ctx, s) // first, so that the copy is of a server that has caught up
 	err = f.CopyNewest(ctx, s)
-	return vouches && f.knownHeight() <= through, err
+	known := f.knownHeight()
+	return vouches && least <= known && known <= most, err
 }
 
 // follow tells observe how each try to copy a server's newest state has ended.
