@@ -38,13 +38,11 @@ func (f *Fetcher) Behind(height uint64) bool {
 // that block was agreed, or the one before: the last may have been on its way when all lost power.
 // One that was in touch for a later block has lost its store.
 func (f *Fetcher) vouchesFor(ctx context.Context, s *upstream.Server) (least, most uint64, ok bool) {
-	followed, says, err := s.Followed(ctx, f.Chain)
+	followed, err := s.Followed(ctx, f.Chain)
 	if refusal, refused := errors.AsType[*upstream.Refusal](err); refused && refusal.NotYet {
 		return 0, math.MaxUint64, f.Hearings.Now().Before(f.Chain.Due(1))
-	} else if err != nil || !says {
-		return 0, math.MaxUint64, err == nil
 	}
-	return followed, followed + 1, followed > 0
+	return followed, followed + 1, err == nil && followed > 0
 }
 
 // HoldsUp reports whether the servers are why a member that has heard its peers does not vote yet.

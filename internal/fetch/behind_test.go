@@ -122,6 +122,14 @@ func TestAMirrorThatHasOnlyCaughtUpEndsNoWaitForTheOthers(t *testing.T) {
 	}
 }
 
+// It may be a restored member, or a proxy may have dropped the header.
+func TestAServerThatDoesNotSayWhatItHasFollowedEndsNoWaitForTheOthers(t *testing.T) {
+	server := apitest.Start(t)
+	if server.Open(16); weigh(t, server) {
+		t.Error("it counts")
+	}
+}
+
 // Members may have been restored to snapshots from before the first round.
 func TestAMirrorWithNoRoundCountsOnlyUntilOneIsDue(t *testing.T) {
 	mirror := apitest.Start(t)

@@ -207,15 +207,14 @@ func (s Server) NewestHeld(ctx context.Context, c *spec.Chain) (r *spec.Round, a
 }
 
 // Followed returns the newest height that was agreed while a mirror was in touch with the beacon. It fails as
-// [Server.NewestHeld] does. Members, and mirrors of earlier releases, do not say.
-func (s Server) Followed(ctx context.Context, c *spec.Chain) (height uint64, says bool, err error) {
+// [Server.NewestHeld] does, or if the server does not say, as a member does not.
+func (s Server) Followed(ctx context.Context, c *spec.Chain) (height uint64, err error) {
 	var word string
 	s.onHeader = func(h http.Header) { word = h.Get(api.FollowedHeader) }
-	if _, err := s.round(ctx, c, newestHeld); err != nil || word == "" {
-		return 0, false, err
+	if _, err := s.round(ctx, c, newestHeld); err != nil {
+		return 0, err
 	}
-	height, err = strconv.ParseUint(word, 10, 64)
-	return height, true, err
+	return strconv.ParseUint(word, 10, 64)
 }
 
 // Status returns a member's view of the beacon, which nothing can prove.

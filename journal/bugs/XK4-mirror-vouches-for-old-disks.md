@@ -20,7 +20,7 @@ A member counts a mirror only if that is the newest height that either knows, or
 **Cost.** A mirror syncs one more small file for each block. P24 is weaker: if the beacon has halted, a listed mirror is dead, and no live one followed the last blocks, a restarted member abstains until the dead one returns or is taken off its list.
 That also holds for a second halt before the beacon has caught up from the first, and for a new chain whose members start after round 1 is due.
 
-**What is left** is [M1](M1-old-disk-fork.md)'s remainder. A mirror that went down between the snapshots and the halt counts, and lacks the last blocks. So does a server that sends no such header: a mirror of `bd7d54a`, or a member that is named as a mirror.
+**What is left** is [M1](M1-old-disk-fork.md)'s remainder. A mirror that went down between the snapshots and the halt counts, and lacks the last blocks. So did a server that sent no such header, until [UO1](UO1-emptied-store-still-vouches.md).
 
 **On real processes,** with four members and two mirrors:
 

@@ -66,7 +66,7 @@ func (f *findings) guards(ctx context.Context, mirrors []*upstream.Server, chain
 	asking.Wait()
 	for i, err := range failures {
 		if err != nil {
-			f.add("mirrors", Warn, "%s: %v; after a start, the member does not vote until one of restore-from answers",
+			f.add("mirrors", Warn, "%s: %v; after a start, the member may not vote until it answers",
 				mirrors[i].URL, err)
 		}
 	}
