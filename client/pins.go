@@ -130,12 +130,25 @@ func (c *Client) findSeal(ctx context.Context, height uint64, fits func(*sealTex
 
 // verdictOnRound says whether a verified round may be returned, and gives it the certificate that the chain has kept.
 func (c *Client) verdictOnRound(ctx context.Context, r *beacon.Round) error {
+	return c.settle(ctx, r, c.isStrict(ctx, r.Number))
+}
+
+// Confirm returns a round of this client's once it is fit to decide a draw: over half of the servers, or a pinned one,
+// must hold its block. The round that a stamp names is given only so, but a ticket's may be a later one.
+func (c *Client) Confirm(ctx context.Context, r *beacon.Round) (*beacon.Round, error) {
+	confirmed := *r
+	if err := c.settle(ctx, &confirmed, true); err != nil {
+		return nil, fmt.Errorf("cannot confirm round %d: %w", r.Number, err)
+	}
+	return &confirmed, nil
+}
+
+func (c *Client) settle(ctx context.Context, r *beacon.Round, strict bool) error {
 	height, epoch, given := c.heightOf(r.Number), c.chain.EpochOf(r.Number), r.Certificate()
 	seal, err := c.findSeal(ctx, height, func(s *sealText) bool { return bytes.Equal(s.certificateOf(epoch), given) })
 	if err != nil {
 		return err
 	}
-	strict := c.isStrict(ctx, r.Number)
 	if err := c.verdict(ctx, subject{height, seal.pin.Previous, strict}); err != nil {
 		return err
 	}

@@ -165,6 +165,8 @@ func (k *Checker) round(ctx context.Context, number uint64) (*beacon.Round, erro
 		round, err := k.client.Get(ctx, number)
 		if errors.Is(err, client.ErrNotYet) || errors.Is(err, client.ErrOverdue) {
 			return nil, false, nil
+		} else if err == nil {
+			round, err = k.client.Confirm(ctx, round)
 		}
 		return round, true, err
 	})
@@ -173,6 +175,9 @@ func (k *Checker) round(ctx context.Context, number uint64) (*beacon.Round, erro
 func (k *Checker) awaitRound(ctx context.Context, number uint64) (*beacon.Round, error) {
 	return k.awaitedRounds.get(ctx, k.life, number, func(ctx context.Context) (*beacon.Round, bool, error) {
 		round, err := k.client.Wait(ctx, number)
+		if err == nil {
+			round, err = k.client.Confirm(ctx, round)
+		}
 		return round, true, err
 	})
 }

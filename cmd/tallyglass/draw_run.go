@@ -134,12 +134,18 @@ func checkReceiptPath(path string, plan *draw.Plan) error {
 	return nil
 }
 
-// countDown waits for a round. It outlasts every failure but a conflict of lineages, until ctx ends.
+// countDown waits for a draw's round. It outlasts every failure but a conflict of lineages, until ctx ends.
 func countDown(
 	ctx context.Context, c *client.Client, number uint64, stderr io.Writer,
 ) (round *beacon.Round, err error) {
 	start := time.Now()
-	showProgress(stderr, func() { round, err = c.Wait(ctx, number) }, func() string {
+	wait := func() {
+		round, err = c.Wait(ctx, number)
+		if err == nil {
+			round, err = c.Confirm(ctx, round)
+		}
+	}
+	showProgress(stderr, wait, func() string {
 		if left := time.Until(c.Due(number)); left > 0 {
 			return fmt.Sprintf("Round %d is due in %v.", number, left.Round(time.Second))
 		} else if time.Since(start) > time.Second && left < -time.Second {

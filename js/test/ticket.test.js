@@ -35,6 +35,20 @@ for (const c of all.answers) {
   });
 }
 
+test("a checker gives no result from a round that is not confirmed", async () => {
+  const c = named("a last leaf, which closes later");
+  const read = async () => chain.verifyRound(c.round);
+  const client = { chain, stamp: async () => stampOf(c), get: read, wait: read };
+  for (const call of ["find", "wait"]) {
+    const ask = (confirm) => new tickets.Checker({ ...client, confirm })[call]({ code: c.code, ticket: c.ticket });
+    assert.equal((await ask(async (round) => round)).status, "drawn");
+    await assert.rejects(
+      ask(() => Promise.reject(new Error("unconfirmed"))),
+      /unconfirmed/,
+    );
+  }
+});
+
 test("a buyer refuses a closed or unsigned ticket", () => {
   for (const { name, ticket, now, error } of all.offers) {
     const offer = () => tickets.checkOffer(ticket, all.chain, Date.parse(now));

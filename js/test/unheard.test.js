@@ -89,3 +89,13 @@ test("a dead server holds up only the first read that has a majority", async () 
   }
   assert.ok(net.asked.length <= 18, `it asked ${net.asked.length} times`);
 });
+
+test("a round that one server of three gave is confirmed for a draw only once another holds it", async () => {
+  const away = comingBack(dead);
+  const client = network({ lineage: handovers }, away, comingBack(dead)).client(3);
+  const { value: round } = await elapse(client.get(1));
+  away.backIn(20_000);
+  const { value, took } = await elapse(client.confirm(round));
+  assert.deepEqual(value, round);
+  assert.ok(took >= 20_000, `it took ${took}`);
+});

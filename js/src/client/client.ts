@@ -423,6 +423,14 @@ export class Client {
   }
 
   /**
+   * Returns a round of this client's once it is fit to decide a draw: over half of the servers, or a pinned one, must
+   * hold its block. The round that a stamp names is given only so, but a ticket's may be a later one.
+   */
+  async confirm(round: Round, { signal }: CallOptions = {}): Promise<Round> {
+    return this.#confirm(round, this.#hearings.now(), signal, true);
+  }
+
+  /**
    * The seal of a round's block, which exists about a lookahead before the round. Until then it fails with not-yet.
    * It waits for confirmations, as a stamp does.
    */

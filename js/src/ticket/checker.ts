@@ -67,7 +67,9 @@ export class Checker {
   );
   readonly #awaitedParts = new Shared<string, Parts>((claim, signal) => this.#awaitParts(idOf({ claim }), signal));
   readonly #foundRounds = new Shared((round: number, signal) => this.#findRound(round, signal), Boolean);
-  readonly #awaitedRounds = new Shared((round: number, signal) => this.client.wait(round, { signal }));
+  readonly #awaitedRounds = new Shared(async (round: number, signal) =>
+    this.client.confirm(await this.client.wait(round, { signal }), { signal }),
+  );
 
   constructor(readonly client: Client) {}
 
@@ -135,10 +137,11 @@ export class Checker {
   }
 
   async #findRound(round: number, signal: AbortSignal): Promise<Round | undefined> {
-    return this.client.get(round, { signal }).catch((error) => {
+    const found = await this.client.get(round, { signal }).catch((error) => {
       if (hasCode(error, "not-yet") || hasCode(error, "overdue")) return undefined;
       throw error;
     });
+    return found && this.client.confirm(found, { signal });
   }
 
   /**
