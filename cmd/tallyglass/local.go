@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -210,8 +210,10 @@ func (l *local) mirrorURL() string {
 }
 
 func (l *local) certificate() (*x509.Certificate, error) {
-	pair, err := tls.LoadX509KeyPair(l.mirror.cert, l.mirror.key)
-	return pair.Leaf, err
+	cert, errCert := os.ReadFile(l.mirror.cert)
+	keys, errKeys := os.ReadFile(l.mirror.key)
+	pair, err := httpd.PairWithAny(cert, keys)
+	return pair.Leaf, cmp.Or(errCert, errKeys, err)
 }
 
 var setRoots sync.Once

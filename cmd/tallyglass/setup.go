@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -175,7 +176,7 @@ func keepBothKeys(site *setup.Site, given map[string]any) error {
 		return err
 	}
 	key, err := keyfolder.ReadPublicFile(source)
-	if err != nil {
+	if err != nil || bytes.Contains(old, key) {
 		return err
 	}
 	return site.Entrust(path, slices.Concat(old, []byte("\n"), key))

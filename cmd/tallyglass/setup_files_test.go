@@ -53,6 +53,13 @@ func TestSetupNeverLeavesAMirrorWithoutAPairOfCertificateAndKey(t *testing.T) {
 	both := append(chaintest.Must(rig.Certificate()), key...)
 	chaintest.Must(0, os.WriteFile(etc("key.pem"), both, 0o600))
 	wantPair("with the old key before the new")
+	if _, err := chaintest.Must(localServers(etc("tallyglass.toml"))).certificate(); err != nil {
+		t.Errorf("health cannot read what the mirror serves: %v", err)
+	}
+	chaintest.Must(0, setUp("--tls-key", etc("key.pem")))
+	if !bytes.Equal(chaintest.Must(os.ReadFile(etc("key.pem"))), both) {
+		t.Fatal("naming the installed key has changed it")
+	}
 
 	from, to, err := os.Pipe()
 	chaintest.Must(0, err)

@@ -82,7 +82,7 @@ func (f *certificateFiles) refresh() error {
 		return nil
 	}
 	f.seen = state
-	certificate, err := pairWithAny(cert, key)
+	certificate, err := PairWithAny(cert, key)
 	if err != nil {
 		return cmp.Or(errCert, errKey, err)
 	}
@@ -96,8 +96,8 @@ func (f *certificateFiles) refresh() error {
 	return err
 }
 
-// pairWithAny finds a certificate's key among several. In the middle of a renewal, the file has the old and the new.
-func pairWithAny(cert, keys []byte) (tls.Certificate, error) {
+// PairWithAny finds a certificate's key among several. In the middle of a renewal, the file has the old and the new.
+func PairWithAny(cert, keys []byte) (tls.Certificate, error) {
 	for block, rest := pem.Decode(keys); block != nil; block, rest = pem.Decode(rest) {
 		if pair, err := tls.X509KeyPair(cert, pem.EncodeToMemory(block)); err == nil {
 			return pair, nil
