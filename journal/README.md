@@ -663,6 +663,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UO1](bugs/UO1-emptied-store-still-vouches.md) | A mirror that had lost its store vouched for old disks | fixed | a tester |
 | [UC1](bugs/UC1-tickets-round-needs-no-majority.md) | A ticket's round needed no majority | fixed | a tester |
 | [UO2](bugs/UO2-tls-renewal-leftovers.md) | A TLS renewal doubled the key's file, and `health` could not read two keys | fixed | a tester |
+| [UP4](bugs/UP4-newcomer-waits-20-s.md) | A newcomer with a dead mirror abstained for 20 s at its handover | fixed | a tester |
+| [UP3](bugs/UP3-second-halt-waits-for-a-dead-mirror.md) | After some halts, restarted members wait for a dead mirror | open | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |

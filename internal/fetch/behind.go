@@ -23,14 +23,21 @@ func (f *Fetcher) Behind(height uint64) bool {
 	if len(f.Servers) == 0 {
 		return false
 	}
-	level := int(f.copied.Load()) // read first, so that the height includes what they have shown
-	heard := level + int(f.lagging.Load())
-	if (level == 0 && heard < len(f.Servers)) || f.waitBegan.Load() == nil {
-		f.waitBegan.Store(new(time.Now()))
-	}
+	heardAll := f.HearsPeers() // first, so that the height includes what they have shown
 	known := f.knownHeight()
 	// The newest height may need this member's vote after all, if only colluders hold its block.
-	return height < known || (f.awaitsServers() && (height == known || heard < len(f.Servers)))
+	return height < known || (f.awaitsServers() && (height == known || !heardAll))
+}
+
+// HearsPeers begins the wait for the other servers, or begins it again if none counts yet. It reports whether all
+// have answered. A newcomer calls it before it has a seat, so that its first height need not wait.
+func (f *Fetcher) HearsPeers() (heardAll bool) {
+	level := int(f.copied.Load())
+	heardAll = level+int(f.lagging.Load()) >= len(f.Servers)
+	if (level == 0 && !heardAll) || f.waitBegan.Load() == nil {
+		f.waitBegan.Store(new(time.Now()))
+	}
+	return heardAll
 }
 
 // vouchesFor returns the heights at which a server's word that the chain ends there counts. ok is false if there are

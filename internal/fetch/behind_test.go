@@ -96,6 +96,21 @@ func TestNoFailureOfItsServersLetsAMemberVote(t *testing.T) {
 	}
 }
 
+func TestANewcomerWaitsForADeadMirrorBeforeItsFirstHeight(t *testing.T) {
+	for _, otherCounts := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := withSilentServer(t)
+			if otherCounts {
+				f.copied.Add(1)
+			}
+			f.HearsPeers()
+			if time.Sleep(serversWait); f.Behind(1) == otherCounts {
+				t.Errorf("its other mirror counts: %v, and it abstains: %[1]v", otherCounts)
+			}
+		})
+	}
+}
+
 // A mirror that has just started on an empty disk answers, and knows that it may lack what it has served.
 func TestAServerThatIsCatchingUpEndsNoWaitForTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -193,8 +193,8 @@ func (s *Services) build() (err error) {
 	requests := &requestFolder{dir: keyfolder.RequestsPath(s.keyFolder.dir)}
 	s.changes = changes.New(changes.Config{
 		Chain: s.Chain, Store: s.store, Net: s.out, Call: s.transport.Call, Contacts: s.contacts, Isolated: s.isolated,
-		Admit: s.admit,
-		Keys:  s.roster.Sets, WouldHalt: s.wouldHalt, Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
+		Admit: s.admit, Awaited: func() { s.fetcher.HearsPeers() },
+		Keys: s.roster.Sets, WouldHalt: s.wouldHalt, Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
 	})
 	if err := s.updateAgreement(head); err != nil {
 		return err

@@ -1,6 +1,6 @@
 # UO1: A mirror that had lost its store vouched for old disks
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatHasOnlyCaughtUpEndsNoWaitForTheOthers`, `TestAServerThatDoesNotSayWhatItHasFollowedEndsNoWaitForTheOthers`
+**State:** fixed. **Found by:** two testers, of whom the second called it UP2. **Test:** `TestAMirrorThatHasOnlyCaughtUpEndsNoWaitForTheOthers`, `TestAServerThatDoesNotSayWhatItHasFollowedEndsNoWaitForTheOthers`
 
 **How it showed.** Three real members of four returned on snapshots, and one of their two mirrors was away. The other had lost its folder `store`, but not its file `followed`, and caught up from a restored member. It held height 9 and said that it had followed 17. The members voted at height 10, and round 160 got a second value, in three runs of three (P1).
 

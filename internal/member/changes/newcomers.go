@@ -145,7 +145,11 @@ func (s *Service) callAsNewcomer(ctx context.Context, g *errgroup.Group, random 
 	for _, set := range s.Keys() {
 		key, asked := linkKeyOf(set), names[random.IntN(len(names))]
 		g.Go(func() error {
-			if s.askForChallenge(ctx, asked, key) != nil && s.callsToAll.Allow() {
+			if s.askForChallenge(ctx, asked, key) == nil {
+				return nil
+			}
+			s.Awaited()
+			if s.callsToAll.Allow() {
 				for _, name := range names {
 					g.Go(func() error { s.showPresence(ctx, name, key); return nil })
 				}

@@ -140,6 +140,23 @@ func TestANewcomerCallsEverybodyOnlyOnceAMotionWaitsForItAndThenNotOften(t *test
 	})
 }
 
+func TestANewcomerKnowsThatItIsAwaitedBeforeItHasASeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var awaited atomic.Bool
+		j := newJoining()
+		j.newcomer.Awaited = func() { awaited.Store(true) }
+		j.tellZoeTheAddresses()
+		j.handIn()
+		j.run(t)
+		for _, hasNetwork := range []bool{false, true} {
+			j.zoeRuns.Store(hasNetwork)
+			if time.Sleep(time.Minute); awaited.Load() != hasNetwork {
+				t.Errorf("her network is up: %v, and she thinks herself awaited: %v", hasNetwork, awaited.Load())
+			}
+		}
+	})
+}
+
 // In each case a stranger calls member 0, and zoe, who runs, cannot reach that member herself.
 func TestAStrangerCannotMakeANewcomerCount(t *testing.T) {
 	signedFor := func(j *joining, member int, c wire.Message) wire.Message {

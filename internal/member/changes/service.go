@@ -68,6 +68,8 @@ type Config struct {
 	Admit func(context.Context, []*spec.Handover) error
 	// WouldHalt reports whether this member holds a motion back, since it would leave no quorum in reach.
 	WouldHalt func(*spec.Motion) bool
+	// Awaited is called whenever a member tells this newcomer that a motion waits for it.
+	Awaited func()
 	// Own returns the requests that the operator has given this member, by the names of their files.
 	// It also names the files that cannot be read.
 	Own  func() (requests map[string]spec.Changes, unreadable map[string]error)

@@ -31,7 +31,8 @@ type world struct {
 func newWorld(chain *spec.Chain) *world {
 	w := new(world)
 	w.Service = New(Config{
-		Chain: chain, Store: w,
+		Awaited: func() {},
+		Chain:   chain, Store: w,
 		Admit: func(_ context.Context, handovers []*spec.Handover) error { return w.PutHandovers(handovers...) },
 		Net:   w, Now: time.Now, Log: slog.New(slog.DiscardHandler),
 		WouldHalt: func(m *spec.Motion) bool { return len(m.Remove) == 1 },
