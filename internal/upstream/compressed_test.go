@@ -3,6 +3,7 @@ package upstream
 import (
 	"compress/gzip"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,7 +13,16 @@ import (
 )
 
 func TestAFileThatIsStoredCompressedIsRead(t *testing.T) {
-	file := strings.Repeat("tile", 250)
+	noise := make([]byte, 100_000)
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	for name, file := range map[string]string{
+		"it shrinks": strings.Repeat("tile", 250), "it is short": `{"total":0}`, "it is random": string(noise),
+	} {
+		t.Run(name, func(t *testing.T) { readCompressed(t, file) })
+	}
+}
+
+func readCompressed(t *testing.T, file string) {
 	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Encoding", "gzip")
 		packed := gzip.NewWriter(w)

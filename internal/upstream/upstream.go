@@ -146,9 +146,9 @@ func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]by
 		s.onHeader(response.Header)
 	}
 	body := bytes.NewBuffer(make([]byte, 0, min(max(0, response.ContentLength), history.ServerAnswer)+bytes.MinRead))
-	content := io.LimitReader(response.Body, int64(limit)+1)
+	var content io.Reader = response.Body
 	if response.Header.Get("Content-Encoding") == "gzip" { // an object store sends a file as it was uploaded
-		content, err = gzip.NewReader(content)
+		content, err = gzip.NewReader(io.LimitReader(content, packedLimit(limit)))
 		if err != nil {
 			return nil, err
 		}
@@ -159,6 +159,10 @@ func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]by
 	}
 	return body.Bytes(), err
 }
+
+// packedLimit bounds the gzip form of so many bytes, which is the longer one if they are few or random.
+// A byte can take nine bits, and the header can hold a file's name.
+func packedLimit(limit int) int64 { return int64(limit) + int64(limit)/4 + 4<<10 }
 
 func wrongLength(what string) error {
 	return fmt.Errorf("%w answer: %s has the wrong length", spec.ErrMalformed, what)

@@ -6,8 +6,8 @@
 
 **Cause.** Servers and tools ask for no compression, and took the encoded body for the file.
 
-**Fix.** Such a body is decoded. The answer's limit holds both before and after.
+**Fix.** Such a body is decoded. The answer's limit holds for what comes out, and a slightly larger one for what goes in.
 
 **Cost.** An upstream can fill an answer's limit with fewer bytes of its own.
 
-**What is left.** In the tester's script, `verify` now ends with status 2. So it no longer calls the export invalid, but it does not verify it yet.
+**Failed attempt.** The first fix gave both the same limit. `verify` knows a lineage's exact length, and gzip makes a short file longer, so it ended with "unexpected EOF". The tester's script now ends with status 0.
