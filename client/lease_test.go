@@ -322,3 +322,20 @@ func TestAGapThatDatagramsCannotMendIsReadAtOnce(t *testing.T) {
 		watch(t, c, 20, 20, period)
 	})
 }
+
+// The mirrors get their rounds in pairs, and send a copy only of the second.
+func TestLaterGapsWaitForNoDatagramsThatHaveFailedBefore(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c, _ := onLeases(t, &lessors{change: func(a *lease.Answer) bool { return a.Kind == lease.KindOpenings },
+			head: func() uint64 { return max(min(10, current()), current()/2*2) }})
+		waited := 0
+		for first := uint64(11); first < 50; first += 2 {
+			if watch(t, c, first, first+1, promised); time.Since(c.Due(first+1)) > 2*step {
+				waited++
+			}
+		}
+		if waited > 6 { // each of the three mirrors may fail twice
+			t.Errorf("%d of 20 gaps waited for datagrams", waited)
+		}
+	})
+}

@@ -302,17 +302,26 @@ func (c Config) findChain(ctx context.Context) (*spec.Chain, error) {
 	return chain, durable.Replace(path, chain.Info(), 0o644)
 }
 
-// fetchChain asks the upstreams for the genesis until one gives it, unless the operator has. Each is asked again
-// without regard to the others, since a mirror that lacks the genesis too keeps a request waiting.
+// fetchChain asks the upstreams for the genesis until one gives it, unless the operator has.
 func (c Config) fetchChain(ctx context.Context) (*spec.Chain, error) {
 	if c.Chain != nil {
 		return c.Chain, nil
 	}
+	return c.insistOnChain(ctx, func(ctx context.Context, s *upstream.Server) (*spec.Chain, error) {
+		return s.Chain(ctx, c.Hash)
+	})
+}
+
+// insistOnChain asks each upstream again without regard to the others, since a mirror that lacks the genesis too
+// keeps a request waiting.
+func (c Config) insistOnChain(
+	ctx context.Context, ask func(context.Context, *upstream.Server) (*spec.Chain, error),
+) (*spec.Chain, error) {
 	const pause, quietTries = 250 * time.Millisecond, 8
 	reminder := rate.Sometimes{Interval: remindEvery}
 	insist := func(ctx context.Context, s *upstream.Server) (*spec.Chain, error) {
 		for tries := 1; ; tries++ {
-			chain, err := s.Chain(ctx, c.Hash)
+			chain, err := ask(ctx, s)
 			if err == nil || !delay.Sleep(ctx, pause) {
 				return chain, err
 			} else if tries >= quietTries {
