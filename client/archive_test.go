@@ -1,14 +1,18 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"path"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
 var secondTile = sync.OnceValue(func() []byte { return network().Tile(1).Bytes() })
@@ -74,4 +78,31 @@ func wantBurstInTime(t *testing.T, c *client.Client) {
 	if reads.Wait(); time.Since(began) > promised {
 		t.Errorf("it took %v", time.Since(began))
 	}
+}
+
+// withLongLineage serves a chain's lineage as an export does that has thousands of handovers.
+func withLongLineage(n *chaintest.Network) server {
+	files := map[string][]byte{
+		spec.LineageFile: make([]byte, spec.MaxLineageSize+1),
+		spec.IndexFile:   spec.Index{Handovers: n.Newest().Number}.JSON(),
+	}
+	for i, h := range n.Handovers(1) {
+		files[spec.HandoverFile(uint64(i+1))] = h.Bytes()
+	}
+	rest := serving(n, 0)
+	return func(r *http.Request) (*http.Response, error) {
+		if _, name, _ := strings.Cut(r.URL.Path, "/v1/"); files[name] != nil {
+			return respond(200, files[name])
+		}
+		return rest(r)
+	}
+}
+
+func TestAnExportsHandoversAreReadSinglyIfItsLineageIsTooLong(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := newClientOf(changing(), newFleet(withLongLineage(changing())))
+		if r, err := c.Get(t.Context(), 25); err != nil || !bytes.Equal(r.JSON(), changing().Open(25).JSON()) {
+			t.Errorf("it gave %v, %v", r, err)
+		}
+	})
 }

@@ -98,7 +98,9 @@ func (f failures) asHearsay(picks func(error) bool) failures {
 }
 
 // isLack reports whether a server has said that it lacks something, which may be the beacon's fault.
-func isLack(err error) bool { return isDenial(err) || errors.Is(err, ErrOverdue) }
+func isLack(err error) bool {
+	return isDenial(err) || errors.Is(err, ErrOverdue) || errors.As(err, new(staleRefusal))
+}
 
 // isDenial reports whether a server has said that something does not exist yet, which nothing can prove.
 func isDenial(err error) bool { return errors.Is(err, ErrNotYet) || errors.As(err, new(*StaleError)) }

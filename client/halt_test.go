@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tallyglass.example/tallyglass/client"
 )
 
 // The client waits for a distant round at two honest mirrors. The beacon halts there for 30 s.
@@ -186,4 +189,35 @@ func TestAFullMirrorsRoundComesSoonAfterAHalt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// unsure holds the rounds up to one, and names another. Nobody confirms a halt to it.
+func unsure(holds, names uint64) server {
+	return func(r *http.Request) (*http.Response, error) {
+		if strings.HasSuffix(r.URL.Path, "/latest") {
+			return respond(503, fmt.Appendf(nil, `{"detail":"this server is catching up","held":%d}`, names))
+		}
+		return stuckAt(holds)(r)
+	}
+}
+
+func TestLatestIsStaleInAHaltThatNobodyConfirms(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(30)
+		c := newFleet(unsure(7, 7), dead, unsure(9, 20), unsure(9, 9)).client()
+		for range 20 {
+			_, err := c.Latest(t.Context())
+			stale, ok := errors.AsType[*client.StaleError](err)
+			if !ok || !errors.Is(err, client.ErrUnavailable) {
+				t.Fatalf("it gave %v", err)
+			}
+			wantRound(t, 9, stale.Round, nil)
+		}
+		if _, err := newFleet(unsure(9, 20)).client().Latest(t.Context()); errors.As(err, new(*client.StaleError)) {
+			t.Errorf("a round that nobody proves gave %v", err)
+		}
+		wanted := current()
+		r, err := newFleet(unsure(9, 9), unsure(9, 9), honest).client().Latest(t.Context())
+		wantRound(t, wanted, r, err)
+	})
 }

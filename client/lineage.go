@@ -109,16 +109,17 @@ func (c *Client) learnFrom(
 	ctx context.Context, server string, chain *beacon.Chain, a asking,
 ) (read reading, err error) {
 	newsAt, wantsPins := time.Now(), len(a.heights) > 0
+	pages := pager{client: c, server: server}
 	err = spec.ReadLineage(max(1, a.from), func(first uint64) ([]byte, error) {
 		a.from, read.total = first, spec.UnknownTotal // only the last page counts, and an empty one may not be passed on
 		if time.Since(newsAt) > newsLimit {
 			return nil, unavailable(errors.New("its pages teach nothing"))
 		}
 		heights := a.heights
-		body, err := c.fetch(ctx, server, a.path(), spec.MaxLineageSize)
+		body, err := pages.fetch(ctx, a)
 		a.heights = nil
 		if len(heights) > 0 && errors.Is(err, errBadRequest) { // a mirror that has no pins can still show a handover
-			return c.fetch(ctx, server, a.path(), spec.MaxLineageSize)
+			return pages.fetch(ctx, a)
 		} else if len(heights) > 0 && err == nil {
 			if page, err := spec.ParseLineage(body); err == nil {
 				read.pins = page.Pins

@@ -45,10 +45,15 @@ func (l *line) download(ctx context.Context, method, path string, limit int64, o
 	if err != nil {
 		return nil, unavailable(cmp.Or(context.Cause(ctx), err))
 	} else if int64(len(body)) > limit {
-		return nil, unavailable(fmt.Errorf("its answer is longer than %d bytes", limit))
+		return nil, tooLong{unavailable(fmt.Errorf("its answer is longer than %d bytes", limit))}
 	}
 	return body, nil
 }
+
+// tooLong is the failure of an answer that is over its limit.
+type tooLong struct{ error }
+
+func (e tooLong) Unwrap() error { return e.error }
 
 // An answer keeps its connection until it is closed.
 type answer struct {
@@ -133,6 +138,7 @@ func (a *answer) refusal() ([]byte, error) {
 	var problem struct {
 		Detail  string
 		Overdue bool
+		Held    uint64       // its newest round, if it will not call that the latest
 		Stamp   string       // of a draw whose status the server cannot know
 		Chain   *beacon.Hash // the one that it serves, if that is not ours
 	}
@@ -161,6 +167,8 @@ func (a *answer) refusal() ([]byte, error) {
 	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden {
 		a.line.servesFiles.Store(true)
 		return nil, noSuchFile{err}
+	} else if c := a.line.client; path == latestPath && problem.Held > 0 && problem.Held < c.oldestCurrent() {
+		return nil, staleRefusal{err, c.servers[a.line.server], problem.Held}
 	}
 	return nil, err
 }

@@ -46,7 +46,7 @@ func (c *Client) ClockLag(ctx context.Context) time.Duration {
 }
 
 func (c *Client) lagBy(ctx context.Context, server string) time.Duration {
-	body, err := c.request(ctx, http.MethodGet, server, "/v1/rounds/latest", maxRound)
+	body, err := c.request(ctx, http.MethodGet, server, latestPath, maxRound)
 	came := c.now()
 	var doc claim
 	if err != nil || json.Unmarshal(body, &doc) != nil || doc.Round <= c.RoundAt(came) {

@@ -553,6 +553,9 @@ components:
         overdue:
           type: boolean
           description: The round is due, and has not reached this server. The beacon may be late, or the server cut off.
+        held:
+          type: integer
+          description: With a 503 for `latest`, the newest round that this server holds, or 0. Later ones may exist.
         stamp:
           type: string
           description: |

@@ -651,8 +651,9 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB13](bugs/KB13-draws-wait-for-a-majority.md) | A draw waits while half of the listed mirrors are dead | open | a review |
 | [KB25](bugs/KB25-reads-wait-out-a-hearing.md) | With half of the mirrors away, a read takes 2.5 s | open | a review |
 | [TP1](bugs/TP1-late-chain-waits-for-all-mirrors.md) | A chain that starts late waits for every `restore-from` mirror | open | a tester |
-| [TP2](bugs/TP2-relay-starts-late.md) | A relay takes over 5 s to start if its first mirrors hang | open | a tester |
-| [TP3](bugs/TP3-unavailable-for-stale.md) | In a deep halt, `Latest` gives no `StaleError` | open | a tester |
+| [TP2](bugs/TP2-relay-starts-late.md) | A relay took over 5 s to start if its first mirrors hung | fixed | a tester |
+| [TP3](bugs/TP3-unavailable-for-stale.md) | In a deep halt, `Latest` gave no `StaleError` | fixed | a tester |
+| [KB29](bugs/KB29-long-lineage-of-an-export.md) | Clients could not read a lineage of over 2 MiB from an export | fixed | a developer |
 | [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
 | [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |
 | [YA3](bugs/YA3-spare-is-not-taken-up.md) | An office did not register a batch of which only the spare was left | fixed | a tester |

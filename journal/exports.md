@@ -54,7 +54,7 @@ A day from `watch --json` verifies in 6.9 s on the same cores, since its opening
 
 ## What is left
 
-- A brief lineage of over 2 MiB, which takes some thousands of handovers, is too long for clients to read from an export. `verify` and mirrors do not mind.
+- A brief lineage of over 2 MiB, which takes some thousands of handovers, costs a new client [a request for each](bugs/KB29-long-lineage-of-an-export.md).
 - A mirror downloads each tile twice, once for its seals and once for its openings.
 - `export` and `audit` read only from members and mirrors. An export is copied with any tool for files.
 - `watch` reads an export, but warns every 10 s of the routes that it lacks.

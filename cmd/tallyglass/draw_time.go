@@ -49,7 +49,7 @@ func (s *servers) safeNow(ctx context.Context, c *client.Client, stderr io.Write
 	var slow time.Duration
 	latest, err := c.Latest(ctx)
 	switch stale, late := errors.AsType[*client.StaleError](err); {
-	case late:
+	case late && !errors.Is(err, client.ErrUnavailable): // mirrors that may be cut off are no check of the clock
 		fmt.Fprintf(stderr, "Warning: %v. The plan goes by this machine's clock, so see that it is right.\n", stale)
 	case isAwaited(err):
 	case err != nil:

@@ -175,3 +175,11 @@ func TestASlowClockDeniesNoRoundThatIsDue(t *testing.T) {
 	})
 	s.wantStatus(404, "/v1/rounds/9999")
 }
+
+func TestARefusalOfTheLatestRoundNamesTheNewestHeld(t *testing.T) {
+	s, _ := startAt(t, network.Due(60))
+	s.Open(5)
+	if got := get(s.URL + "/v1/rounds/latest"); got.Status != 503 || !bytes.Contains(got.Body, []byte(`"held":5`)) {
+		t.Errorf("it gave %d, %s", got.Status, got.Body)
+	}
+}

@@ -93,7 +93,9 @@ func (s *server) resolve(req *request) (number uint64, final bool, err error) {
 		ready = s.knowsLatest
 	}
 	if !ready() {
-		return 0, false, errCatchingUp
+		refusal := *errCatchingUp // a reader can still tell from that round how stale the beacon looks
+		refusal.More = map[string]any{"held": s.Store.Head().Round}
+		return 0, false, &refusal
 	} else if req.query.held && s.Store.Head().Round == 0 {
 		return 0, false, errNoneHeld
 	}

@@ -50,8 +50,13 @@ func (p Params) RoundsOf(x Index) (first, last uint64) {
 // ExportedLineage returns an export's answer to every request for the lineage, which is so many brief handovers.
 // An export is always behind, so its total must confirm nothing in a hearing. The empty pin sees to that.
 func (c *Chain) ExportedLineage(count uint64) []byte {
-	l := Lineage{Total: count, Pins: []Hex{{}}}
-	for _, h := range c.Handovers(1)[:count] {
+	return ExportedPage(c.Handovers(1)[:count], count)
+}
+
+// ExportedPage returns some of an export's handovers in the form of [Chain.ExportedLineage].
+func ExportedPage(handovers []*Handover, total uint64) []byte {
+	l := Lineage{Total: total, Pins: []Hex{{}}}
+	for _, h := range handovers {
 		l.Handovers = append(l.Handovers, h.Brief())
 	}
 	return l.JSON()

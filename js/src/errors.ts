@@ -29,6 +29,10 @@ export class TallyglassError extends Error {
   override name = "TallyglassError";
   /** The HTTP status, if a server answered that it was unavailable. */
   status?: number;
+  /** @internal The newest round of a server that will not call it the latest, by its own word. */
+  held?: number;
+  /** @internal The answer was longer than its limit. */
+  isTooLong?: boolean;
 
   constructor(
     readonly code: ErrorCode,

@@ -33,6 +33,16 @@ describe("a client", () => {
     await assert.rejects(old.client(0).committees(), { code: "unavailable" });
   });
 
+  test("reads an export's handovers singly if its lineage is too long", async () => {
+    const own = { "/v1/export": JSON.stringify({ first_tile: 0, last_tile: 0, handovers: handovers.length }) };
+    handovers.forEach((text, i) => (own[`/v1/handovers/${i + 1}`] = Buffer.from(text, "hex")));
+    for (const known of [0, 2]) {
+      const client = network({ own, answer: () => " ".repeat(3 << 20) }).client(known);
+      assert.equal((await client.get(13)).round, 13);
+      assert.equal(client.chain.committees.length, 4);
+    }
+  });
+
   test("catches up when it connects, from whichever server knows most", async () => {
     const { connect } = network({ lineage: [] }, { lineage: handovers });
     const { committees } = (await connect()).chain;

@@ -5,7 +5,7 @@ import type { Seal } from "../beacon/seal.js";
 import type { Shares } from "../beacon/shares.js";
 import type { Transcript } from "../beacon/transcript.js";
 import { fromHex } from "../bytes.js";
-import { isLack, TallyglassError } from "../errors.js";
+import { isLack, type ServerFailure, TallyglassError } from "../errors.js";
 import { hex, parse } from "../json.js";
 import { CLAIM_SIZE, readClaim } from "../registry/claim.js";
 import { parseId } from "../registry/id.js";
@@ -51,8 +51,11 @@ export class StaleError extends TallyglassError {
     readonly round: Round,
     /** How overdue the round after it is, in milliseconds. */
     readonly late: number,
+    /** The servers' refusals, if none of them can tell a halt from being cut off. */
+    failures?: readonly ServerFailure[],
   ) {
-    super("stale", `the newest round is ${round.round}, and the next is ${(late / 1000).toFixed(1)} s overdue`);
+    const overdue = (late / 1000).toFixed(1);
+    super("stale", `the newest round is ${round.round}, and the next is ${overdue} s overdue`, failures);
   }
 }
 
@@ -69,6 +72,8 @@ const SETTLING = 250;
 const TOLERANCE = 3000;
 /** How long a silent server can hold up a check of the clock, and for how long one such check serves all callers. */
 const [SURVEY_TIME, SURVEY_LIFE] = [1000, 10_000];
+/** How long a server has to prove the stale round that it has named. */
+const HELD_TIME = 2500;
 /** How long before a round is due the client prepares for it. */
 const LEAD = 20_000;
 /** How often a hidden page asks for a round that its clock calls early. No stream would show it that the clock is slow. */
@@ -194,7 +199,8 @@ export class Client {
     const { now } = this.#servers;
     const wanted = this.roundAt(now() - SETTLING);
     const acceptable = () => this.roundAt(now() - TOLERANCE);
-    const stale = (round: Round) => new StaleError(round, now() - +this.due(round.round + 1));
+    let refusals: readonly ServerFailure[] = [];
+    const stale = (round: Round) => new StaleError(round, now() - +this.due(round.round + 1), refusals);
     const query = (enough: () => number): Query<void> => ({
       what: "the latest round",
       path: "/v1/rounds/latest",
@@ -206,8 +212,13 @@ export class Client {
       },
     });
     const ask = (query: Query<void>) =>
-      this.#ask(query, signal).catch((error) => {
-        if (!(error instanceof TallyglassError && error.is("stale"))) throw error;
+      this.#ask(query, signal).catch(async (error) => {
+        if (!isServers(error)) throw error;
+        const named = error.failures.filter(({ error: { held = 0 } }) => held > 0 && held < acceptable());
+        await this.#readHeld(named, signal);
+        if (error.is("stale")) return;
+        if (named.length === 0 || !this.#newest) throw error;
+        refusals = error.failures;
       });
     const calledAt = this.#hearings.now();
     let believed = false;
@@ -232,6 +243,20 @@ export class Client {
     const newest = await this.#confirm(this.#newest!, calledAt, signal);
     if (newest.round < acceptable()) throw stale(newest);
     return newest;
+  }
+
+  /** Learns the rounds that servers hold but will not call the latest, since nobody confirms a halt to them. */
+  async #readHeld(refusals: ServerFailure[], signal?: AbortSignal): Promise<void> {
+    const ended = new AbortController();
+    const read = async ({ url, error: { held = 0 } }: ServerFailure) => {
+      if (held <= (this.#newest?.round ?? 0)) return;
+      const get = this.#servers.getter(this.#servers.urls.indexOf(url), ended.signal);
+      const body = await get(`/v1/rounds/${held}`, MAX_ROUND);
+      await this.#seals.screen(body, get, held);
+      this.#verifyRound(body);
+    };
+    const reads = Promise.all(refusals.map((refusal) => read(refusal).catch(falseIfServers)));
+    await orAbort(Promise.race([reads, sleep(HELD_TIME, ended.signal)]), signal).finally(() => ended.abort());
   }
 
   /** A round, as soon as it exists. This outlasts halts of the beacon and failures of every server. */

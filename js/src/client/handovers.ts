@@ -1,13 +1,13 @@
 // How a client keeps its chain's lineage up to date: SPEC.md, section 11.
 import type { Chain } from "../beacon/chain.js";
-import { readAnswer, readHandover } from "../beacon/handover.js";
+import { readHandover } from "../beacon/handover.js";
 import type { Lineage } from "../beacon/lineage.js";
 import { check, hasCode, invalid, TallyglassError } from "../errors.js";
 import { nextTask } from "../steps.js";
 import { tooSlow } from "./http.js";
+import { type Page, Pager } from "./pager.js";
 import type { Get } from "./servers.js";
 
-const MAX_ANSWER = 2 << 20;
 /** For how many milliseconds a server may go on with handovers that the client has already. */
 const NEWS_LIMIT = 10_000;
 
@@ -108,12 +108,13 @@ export class Handovers {
   /** `has` is the server's total, or 1 if it names none and has no handover from `first` on. */
   async #fetchFrom(lineage: Lineage, first: number, get: Get, how: Fetching): Promise<{ total: number; has: number }> {
     const { witness = { agreed: 0, checking: 0, taughtAt: 0 }, now = () => 0 } = how;
+    const pager = new Pager(get);
     for (let next = first, taught = performance.now(); ;) {
       // Otherwise a server could give each known handover by itself, and slowly.
       if (performance.now() - taught > NEWS_LIMIT) throw tooSlow();
       const held = lineage.committees.length + lineage.rosters.length;
       const wantsPins = Boolean(how.heights?.length);
-      const { handovers, total, pins = [] } = await page(get, next, how);
+      const { handovers, total, pins = [] } = await page(pager, next, how);
       const isExport = pins.length > 0 && !wantsPins; // which is never up to date
       witness.checking++;
       try {
@@ -144,17 +145,17 @@ export class Handovers {
   }
 }
 
-async function page(get: Get, from: number, how: Fetching): Promise<ReturnType<typeof readAnswer>> {
+async function page(pager: Pager, from: number, how: Fetching): Promise<Page> {
   const { heights = [] } = how;
   how.heights = [];
   const query = (how.changes ? "&changes=true" : "") + (heights.length > 0 ? `&heights=${heights.join(",")}` : "");
   try {
-    const answer = readAnswer(await get(`/v1/lineage?from=${from}${query}`, MAX_ANSWER));
+    const answer = await pager.fetch(from, query);
     if (heights.length > 0) how.onPins?.(answer.pins ?? []);
     return answer;
   } catch (error) {
     // A mirror that has no pins can still show a handover.
-    if (heights.length > 0 && (error as TallyglassError).status === 400) return page(get, from, how);
+    if (heights.length > 0 && (error as TallyglassError).status === 400) return page(pager, from, how);
     throw error;
   }
 }

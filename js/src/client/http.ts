@@ -119,7 +119,7 @@ async function readAtMost(response: Response, limit: number, onPiece?: (bytes: n
     if (!piece) return body.subarray(0, size);
     if (size + piece.length > limit) {
       await reader?.cancel();
-      throw unavailable(`its answer is longer than ${limit} bytes`);
+      throw Object.assign(unavailable(`its answer is longer than ${limit} bytes`), { isTooLong: true });
     }
     body.set(piece, size);
     size += piece.length;
@@ -139,14 +139,14 @@ function countValues(body: Uint8Array): number {
 }
 
 function refusal(status: number, body: Uint8Array): TallyglassError {
-  const { chain, detail, overdue } = problemIn(body);
+  const { chain, detail, overdue, held } = problemIn(body);
   if (status === 503 && overdue === true) return new TallyglassError("overdue", "it is due, and has not come");
   if (typeof chain === "string") return new TallyglassError("wrong-chain", `it serves chain ${quote(chain, 64)}`);
   const why = typeof detail === "string" ? `, ${quote(detail, 200)}` : "";
-  return Object.assign(unavailable(`status ${status}${why}`), { status });
+  return Object.assign(unavailable(`status ${status}${why}`), { status }, Number.isSafeInteger(held) && { held });
 }
 
-function problemIn(body: Uint8Array): { chain?: unknown; detail?: unknown; overdue?: unknown; stamp?: unknown } {
+function problemIn(body: Uint8Array): Record<string, unknown> {
   try {
     return JSON.parse(fromUTF8(body) ?? "") ?? {};
   } catch {

@@ -92,8 +92,8 @@ async function fetchChain(url: string, trusted: string, verifiedBefore: string):
 }
 
 /**
- * The newest round that a mirror has, current or not. One that is cut off from the beacon will not say which
- * that is, but still serves rounds by number, so it is found by bisection.
+ * The newest round that a mirror has, current or not. One of an earlier release will not say which that is
+ * while it is cut off from the beacon, but still serves rounds by number, so it is found by bisection.
  */
 async function newestHeld(client: Client, known: number): Promise<Round | undefined> {
   try {
