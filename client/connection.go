@@ -25,6 +25,8 @@ type connection struct {
 	peer  netip.Addr       // the server's, if no proxy is in between
 	room  int              // for requests at a time
 	since time.Time
+	// distance is how long its socket took to open. A kernel answers that, so it does not show how busy the server is.
+	distance time.Duration
 
 	users, streams int
 	lasts          time.Duration // while it is idle
@@ -88,7 +90,9 @@ func (c *Client) connect(server string) (*connection, error) {
 	to, _ := url.Parse(server) // it has been checked
 	conn, transport := &connection{lasts: briefLimit, since: time.Now()}, c.transportFor(to)
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		began := c.clock.now()
 		socket, err := c.transport.DialContext(ctx, network, address)
+		conn.distance = c.clock.now() - began
 		if err == nil && proxyFor(transport, to) == nil {
 			peer, _ := netip.ParseAddrPort(socket.RemoteAddr().String())
 			conn.peer = peer.Addr()

@@ -2,12 +2,9 @@ package client_test
 
 import (
 	"context"
-	"errors"
-	"sync"
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
@@ -63,15 +60,7 @@ func TestABurstAtADistantMirrorIsAnswered(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		advanceTo(1000)
 		c := startMirrors(t, 1, slow(600*time.Millisecond, always(200, nil))).client() // which spares the checks
-		var reads sync.WaitGroup
-		for number := range uint64(250) {
-			reads.Go(func() {
-				if _, err := c.Transcript(t.Context(), 1+number); !errors.Is(err, beacon.ErrMalformed) {
-					t.Errorf("it was not answered: %v", err)
-				}
-			})
-		}
-		reads.Wait()
+		wantBurstAnswered(t, c)
 	})
 }
 

@@ -126,6 +126,9 @@ func (h *holding) listen() {
 func (h *holding) take(a *lease.Answer) {
 	c, f := h.client, h.client.feed
 	f.mu.Lock()
+	if a.IsFarewell(h.holder.Token()) && f.mirrors[h.mirror].lease == h {
+		f.step(feeds.Event{Kind: feeds.Ended, Mirror: h.mirror})
+	}
 	again, ok := h.holder.Take(a)
 	if again != nil {
 		h.send(again)

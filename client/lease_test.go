@@ -36,6 +36,20 @@ type lessors struct {
 	change  func(*lease.Answer) (lost bool) // if set, it sees each datagram on its way
 	started atomic.Int64                    // a restart forgets every lease and cookie
 	asks    atomic.Int64
+	sockets sync.Map
+}
+
+// restart has every mirror stop in good order, and start again at once.
+func (l *lessors) restart() {
+	for key := range l.sockets.Range {
+		s := key.(*socket)
+		s.mu.Lock()
+		if time.Now().Before(s.until) && s.leased.Cookie == s.cookie() {
+			s.send(*lease.Farewell(s.leased.Token))
+		}
+		s.mu.Unlock()
+	}
+	l.started.Add(1)
 }
 
 func (l *lessors) option(t *testing.T) client.Option {
@@ -45,6 +59,7 @@ func (l *lessors) option(t *testing.T) client.Option {
 		}
 		s := &socket{lessors: l, in: make(chan []byte, 100)}
 		s.ctx, s.cancel = context.WithCancel(context.Background())
+		l.sockets.Store(s, true)
 		go s.sendCopies()
 		return s, nil
 	})
@@ -336,6 +351,18 @@ func TestLaterGapsWaitForNoDatagramsThatHaveFailedBefore(t *testing.T) {
 		}
 		if waited > 6 { // each of the three mirrors may fail twice
 			t.Errorf("%d of 20 gaps waited for datagrams", waited)
+		}
+	})
+}
+
+func TestMirrorsThatStopAndStartBetweenTwoRoundsDelayNoLease(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		l := &lessors{head: current}
+		c, _ := onLeases(t, l)
+		for first := uint64(11); first < 100; first += 5 {
+			time.Sleep(period - 4*step)
+			l.restart()
+			watch(t, c, first, first+4, 250*time.Millisecond)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -88,6 +89,7 @@ type line struct {
 
 	prompt                bool          // whether the last answer was, and no burst has been dialled for since
 	handshake             time.Duration // how long the last took
+	distance              time.Duration // the least of any connection
 	dialledAt, answeredAt time.Duration // when one last ended, and when an answer last began
 	redialAt              time.Duration
 }
@@ -257,6 +259,9 @@ func (l *line) dial() {
 			endAll(&l.pressing, err)
 			return
 		}
+		// The least counts, since an overloaded server drops packets, which are sent again a second later.
+		conn.distance = min(conn.distance, cmp.Or(l.distance, conn.distance))
+		l.distance = conn.distance
 		l.conns, l.handshake = append(l.conns, conn), l.dialledAt-began
 		// With a handshake for each hearing, a distant server would never be heard in time.
 		conn.use(0, l.handshake > hedge/2)

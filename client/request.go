@@ -90,7 +90,7 @@ func (l *line) send(ctx context.Context, method, path string, onSend func()) (*a
 		response, err := t.conn.http.Do(request)
 		a := &answer{response: response, line: l, turn: t}
 		if err == nil {
-			l.noteAnswer(a.isSuccess() && !response.Close && time.Since(sent) < 2*hedge)
+			l.noteAnswer(a.isSuccess() && !response.Close && time.Since(sent) < 2*hedge+t.conn.distance)
 			if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && t.onDate != nil {
 				t.onDate(date)
 			}

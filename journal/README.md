@@ -255,7 +255,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [G4](bugs/G4-watch-falls-behind.md) | After one pause, a watch fell ever further behind | fixed | a tester |
 | [G5](bugs/G5-committees-cut-short.md) | One mirror cut the list of committees short | fixed | a tester |
 | [G6](bugs/G6-silent-mirrors.md) | Silent mirrors made reads fail while good ones were idle | fixed | a tester |
-| [G7](bugs/G7-burst-of-reads.md) | A burst of reads fails though every mirror is well | open for distant mirrors | a tester |
+| [G7](bugs/G7-burst-of-reads.md) | A burst of reads fails though every mirror is well | fixed in part | a tester |
 | [G8](bugs/G8-two-streams.md) | Mirrors that held rounds back delayed a watcher for over 5 s | fixed | a tester |
 | [G9](bugs/G9-escape-codes.md) | A mirror could write escape codes to the reader's terminal | fixed | a tester |
 | [G10](bugs/G10-lookahead.md) | The lookahead ignored a motion that had changed it | fixed | a tester |
@@ -650,7 +650,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PU10](bugs/PU10-no-proxy-with-a-port.md) | The Go client ignored a port in `NO_PROXY` | fixed | a tester |
 | [PU12](bugs/PU12-missing-files-of-an-export.md) | An export could not be read where a 404 has a `detail` | fixed | a tester |
 | [PU11](bugs/PU11-compressed-export.md) | `verify` called a compressed export invalid | fixed | a tester |
-| [CL3](bugs/CL3-rolling-restart-on-leases.md) | On leases, restarting all mirrors between two rounds delays one by 750 ms | open | a tester |
+| [CL3](bugs/CL3-rolling-restart-on-leases.md) | On leases, restarting all mirrors between two rounds delays one by 750 ms | fixed in part | a tester |
 | [KB13](bugs/KB13-draws-wait-for-a-majority.md) | A draw waits while half of the listed mirrors are dead | open | a review |
 | [KB25](bugs/KB25-reads-wait-out-a-hearing.md) | With half of the mirrors away, a read takes 2.5 s | open | a review |
 | [TP1](bugs/TP1-late-chain-waits-for-all-mirrors.md) | A chain that starts late waits for every `restore-from` mirror | open | a tester |

@@ -43,6 +43,8 @@ const (
 	// Granted says that a mirror has answered a [Lease] by giving one. Round is its newest, as in a [Copy].
 	// The driver itself asks again for a fresh cookie. Any other answer is at most a [Fetched].
 	Granted EventKind = "granted"
+	// Ended says that a mirror has ended its lease unasked, as it does when it stops.
+	Ended EventKind = "ended"
 )
 
 // An Action is something that a [Machine] has its driver do.

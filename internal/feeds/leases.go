@@ -10,6 +10,8 @@ const (
 	renewEvery Millis = 20_000
 	// An ask, or a wave of fetches, is given answerTime. The pauses between further ones double.
 	answerTime Millis = 250
+	// A round is missed once it is this much later than the last one was.
+	missedAfter Millis = 100
 
 	// A silent lease gives way to a stream after so many asks in vain, if the client is starved, or else after
 	// mostAsks.
@@ -34,6 +36,7 @@ type lease struct {
 	offered  bool   // the mirror has named a port
 	relied   bool   // datagrams have replaced its stream, and no new one has connected
 	leased   bool   // and they still come
+	ended    bool   // the mirror has said that it stops, and has granted none since
 	copies   int    // since its stream connected or its datagrams last failed to come
 	shown    uint64 // the newest round that it has given
 	silentAt Millis // it is asked then, unless a copy has come
@@ -65,10 +68,10 @@ func (m *Machine) stepLeases(event Event) (wake Millis) {
 			f.leased = false
 			m.putOffJoining()
 		}
-		if m.now >= m.askTime(f, sound) || (renews && f.asks == 0) {
+		if m.now >= min(m.askTime(f, sound), m.regainTime(f)) || (renews && f.asks == 0) {
 			m.askLease(f)
 		}
-		wake = min(wake, m.askTime(f, sound))
+		wake = min(wake, m.askTime(f, sound), m.regainTime(f))
 	}
 	return min(wake, m.fetchMissing())
 }
@@ -83,6 +86,8 @@ func (m *Machine) hearLease(f *feed, event Event) {
 		if m.waves > 0 && event.Round >= m.whole { // or a mirror could stay first by giving one round at a time
 			m.best, m.waves = f.place, 0
 		}
+	case Ended:
+		f.ended = true
 	case Copy, Granted:
 		if f.offered {
 			m.takeDatagram(f, event)
@@ -100,7 +105,7 @@ func (m *Machine) takeDatagram(f *feed, event Event) {
 		f.copies, f.silentAt = f.copies+1, m.now+m.silence()
 		f.relied = f.relied || (f.copies >= proof && !event.Late && f.shown <= m.newest)
 	case event.Kind == Granted && f.asks > 0:
-		f.asks = 0
+		f.asks, f.ended = 0, false
 		if m.now >= f.silentAt { // a mere renewal does not put off the next copy, and nor does a round that was asked for
 			f.silentAt = m.now + m.silence()
 			if m.now < m.dueAt {
@@ -129,6 +134,19 @@ func (m *Machine) askTime(f *feed, sound int) Millis {
 	return max(at, min(at+min(place, 8)*leastPause/2, m.starvedAt+min(place, 4)*answerTime))
 }
 
+// regainTime returns when a mirror that has ended its lease is asked without waiting for a silence. That is as soon as
+// a round is missed, since all may have restarted in turn. Only one of them is down at a time, so two are enough.
+func (m *Machine) regainTime(f *feed) Millis {
+	if !f.ended || m.newestAt == Never {
+		return Never
+	}
+	at := m.newestAt + m.config.Period + missedAfter + Millis(m.config.Seed)%(spread/2)
+	if f.askedAt >= at || m.count(func(other *feed) bool { return other.ended && other.place < f.place }) >= kept {
+		return Never
+	}
+	return at
+}
+
 func (m *Machine) isSound(f *feed) bool {
 	return f.works() && f.holdsRank() && (!f.leased || f.shown+1 >= m.newest)
 }
@@ -149,6 +167,7 @@ func (m *Machine) retryTime(f *feed) Millis {
 func (m *Machine) askLease(f *feed) {
 	pause := min(answerTime<<min(f.asks, mostAsks), mostPause)
 	f.asks++
+	f.ended = f.ended && f.asks < mostAsks // or mirrors that stay away would be the two
 	if !f.relied && f.asks >= mostAsks {
 		pause = blockedPause
 	}

@@ -51,6 +51,14 @@ type Answer struct {
 	Data     []byte // one opening after another, or the piece
 }
 
+// Farewell returns the status with which a mirror that stops ends a lease. No ask has its serial.
+func Farewell(to Token) *Answer { return &Answer{Kind: KindStatus, Token: to, Outcome: Refused} }
+
+// IsFarewell reports whether an answer is the [Farewell] for a token.
+func (a *Answer) IsFarewell(to Token) bool {
+	return a.Kind == KindStatus && a.Token == to && a.Outcome == Refused && a.Serial == 0
+}
+
 // Copies returns the rounds that an answer of any kind brings.
 func (a *Answer) Copies() (copies []spec.Copy) {
 	if a.Copy.Number > 0 {

@@ -11,6 +11,8 @@ The tests' mirrors keep the old delays of 200 and 150 ms. P31 and P43 allow 250 
 **The fix for a dawdler.** A stream that brings three new rounds in a row takes the first place, after any pinned mirror.
 
 **What is left.** The new rank still waits for the next request. To pass the test of silence, rank 1 would have to ask for two events at a time. For 40,000 clients that is 18,000 more requests a round, just at its peak (calculated),
-to save an eighth of them 55 ms for half a minute after a failure. Ending a request early costs a handshake instead, which `lab/storm` forbids. Neither was built.
+to save an eighth of them 55 ms for half a minute after a failure. Ending a request early costs a handshake instead, which `lab/storm` forbids.
+
+**Failed attempt.** Rank 1 was made to ask for two events at a time. The test of silence still failed, and so did `too-few-places` in `lab/storm`, where a client waited 5.5 s for a round.
 
 Several silent mirrors cost 55 ms each. With seven of eight paused, real watchers lagged by up to 417 ms, though the Go client promises a quarter of a second, and TypeScript 150 ms.

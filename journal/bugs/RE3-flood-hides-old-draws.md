@@ -11,4 +11,7 @@ From a new network for each request, about 6,000 in all, they made it fail 5 tim
 With 1,500 look-ups under way from the reader's network, 93 of 100 readers failed with one try, and 74 with three. With 6,000, it was 100 and 99.
 Each new try is only one more request among the strangers', so the cause stays. It would also cost a Go client more handshakes, so it was dropped.
 
+A full queue was also made to refuse the newest request of a network, and not its oldest, so that a reader keeps the place that it has. The test's reader still got 503.
+No order can favour a request that looks like all the others.
+
 **What is left to try.** An index of IDs would stop a flood of unused IDs, but not one of IDs that the strangers have registered. Only a change of the headers would end the search (W7). A mirror that is not flooded still gives the draw.

@@ -15,3 +15,6 @@ Go gave a whole block of rounds with the replaced ones, and TypeScript one round
 
 **Failed attempt.** Asking again whenever the next seal is missing closes the first case. But healthy clients then make requests in the middle of a stream, and on leases.
 Reading a third seal ahead, or ending each request with its block, broke the tests' limits on requests too.
+
+Another attempt asked again only if a server had refused the next seal. That passes the test, whose client starts at the block in doubt. But a client that is already following reads that seal
+as the second of two, and asks for no third. So the rule would have silenced the test and left the usual case, and it was dropped.

@@ -82,7 +82,11 @@ func Serve(stop context.Context, c Config) error {
 	head := s.Store.Head()
 	s.load(head) // before any ask is answered
 	group, ctx := errgroup.WithContext(stop)
-	group.Go(func() error { s.watch(ctx, head); return s.Port.Close() })
+	group.Go(func() error {
+		s.watch(ctx, head)
+		s.sayFarewell(s.Port.NewWriter().Write)
+		return s.Port.Close()
+	})
 	group.Go(func() error { s.sendRounds(ctx); return nil })
 	for range max(1, s.cores/2) {
 		group.Go(s.answerAsks)

@@ -312,4 +312,12 @@ func TestALeaseBringsEachRoundAndRepeatsInAHalt(t *testing.T) {
 	if err := <-done; err != nil {
 		t.Error(err)
 	}
+	c.SetDeadline(time.Now().Add(20 * time.Second))
+	for a, b := (lease.Answer{}), make([]byte, lease.MaxSize); !a.IsFarewell(h.Token()); {
+		n, err := c.Read(b)
+		if err != nil {
+			t.Fatalf("it stopped with no farewell: %v", err)
+		}
+		a = chaintest.Must(lease.ParseAnswer(b[:n]))
+	}
 }
