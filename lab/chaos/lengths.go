@@ -47,6 +47,7 @@ var lengths = map[string]int{
 	"just-in-time":        134,
 	"patient-maker":       132,
 	"power-cut":           132,
+	"worst-flood":         132,
 	"worst-order":         130,
 	"bare-quorum":         129,
 	"live-damage":         128,

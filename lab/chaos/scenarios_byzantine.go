@@ -51,6 +51,8 @@ var byzantineScenarios = []Scenario{
 		recurring(asProposers, asBoth), firstHonestTurn(twoLookaheads), "Proposal"),
 	plot("worst-order", "come first, try to hide a voucher, propose slowly, hurry members and flood them, for two lookaheads",
 		recurring(asBoth), byTheirMaker(firstHonestTurn(twoLookaheads), "Candidate", "WantHistory"), "Proposal"),
+	plot("worst-flood", "do as in worst-order and in flood together",
+		recurring(asBoth), byTheirMaker(firstHonestTurn(twoLookaheads), "Candidate", "WantHistory"), "Proposal", "Quorum"),
 	plot("patient-maker", "do as in worst-order, but their maker asks for no history, so that it has a voucher to hide",
 		recurring(asBoth), byTheirMaker(firstHonestTurn(twoLookaheads), "Candidate", "Poll"),
 		byzantine.HidVoucher, "Proposal", "WantHistory"),

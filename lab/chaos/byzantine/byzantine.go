@@ -64,6 +64,7 @@ func Adversaries() map[string]harness.Adversary {
 		"hurried":          playing(lendVouch, hurried),
 		"just-in-time":     playing(wasteChecks, justInTime),
 		"worst-order":      playing(hiddenVoucher, hurried, wrongBlocks, askers),
+		"worst-flood":      playing(hiddenVoucher, hurried, wrongBlocks, askers, flood),
 		"patient-maker":    playing(hiddenVoucher, hurried, wrongBlocks, patientAskers),
 		"false-history":    playing(cooperate, falseHeights, falseHistory, falseOpenings, falsePolls),
 		"false-polls":      playing(cooperate, falseHistory, falsePolls),
