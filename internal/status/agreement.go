@@ -160,6 +160,10 @@ func (r Report) Advice() (steps []string) {
 		steps = append(steps, fmt.Sprintf("Bring back the %d members that are not heard from, with their disks as they are. "+
 			"If that is nearly all of them, it is %s that is cut off.", absent, r.ViewOf))
 	}
+	if a.Resume == nil && a.Height == 1 {
+		steps = append(steps, "Start every mirror that a member names in restore-from. "+
+			"Once round 1 is due, a member without a block waits for all of its own, and its status says so.")
+	}
 	if a.Resume == nil && r.Lost != "" {
 		return append(steps, fmt.Sprintf("No member that answers has %s, and agreement may need that. "+
 			"Run \"tallyglass restore\" on one member, from a mirror. Wipe nothing.", r.Lost),

@@ -28,6 +28,8 @@ const (
 	pauseGap = 2500 * time.Millisecond
 )
 
+const waitsForMirrors = "it waits for a restore-from mirror that has followed the chain, or for all of them"
+
 // Config is what a Monitor observes.
 type Config struct {
 	Chain     *spec.Chain
@@ -345,6 +347,9 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 		m.State, m.Detail = misfit, why
 	case !m.Says.Ready:
 		m.State, m.Detail = status.Behind, "it is fetching the newest blocks"
+		if member == seat.Self && m.Says.Certified == 0 && mon.HeldUp() {
+			m.Detail = waitsForMirrors
+		}
 	case p.ticksWithoutShare > shareTicks && time.Since(p.shareAt) > mon.maxShareGap:
 		m.State, m.Detail, ago = status.Silent, "it sends no current share", min(time.Since(p.shareAt), mon.maxShareGap+tick)
 	case time.Since(p.liedAt) < mon.Chain.Period()*reveal.LiarPenaltyRounds:
@@ -356,7 +361,7 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 	case !m.Says.Votes && votes:
 		m.State = status.Abstaining
 		if member == seat.Self && mon.HeldUp() {
-			m.Detail = "it waits for a restore-from mirror that has followed the chain, or for all of them"
+			m.Detail = waitsForMirrors
 		}
 	case m.Says.MissingRounds > 0:
 		m.State = status.Fetching

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -87,7 +88,7 @@ func (s seat) condition() wire.Condition {
 	}
 	return wire.Condition{
 		Stance:    stance,
-		Certified: uint64(int(s.head().Sealed) + 1 - a.blocksBehind), MissingRounds: a.missing,
+		Certified: uint64(max(0, int(s.head().Sealed)+1-a.blocksBehind)), MissingRounds: a.missing,
 		Ready: !a.unready, HasRecord: !a.recordless, Votes: !a.abstains && !a.recordless,
 	}
 }
@@ -627,6 +628,19 @@ func TestAMemberSaysThatItWaitsForItsMirror(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAMemberOfAChainThatStartsLateSaysThatItWaitsForItsMirrors(t *testing.T) {
+	play(t, func(s *stage) {
+		s.set(actor{unready: true, heldUp: true, blocksBehind: math.MaxInt}, 0)
+		if table := s.run(1).Table(); !strings.Contains(table, waitsForMirrors) {
+			s.t.Errorf("it says:\n%s", table)
+		}
+	})
+	stopped := status.Report{Agreement: status.Agreement{State: status.Stopped, Height: 1}}
+	if advice := stopped.Advice(); !strings.Contains(advice[0], "restore-from") {
+		t.Errorf("the others advise %q", advice)
+	}
 }
 
 // Each resume is a risk, and one of a member that votes from memory helps only those that wait for its answer.
