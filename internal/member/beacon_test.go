@@ -141,9 +141,11 @@ func (m *machine) start() {
 	}()
 }
 
+const patience = 90 * time.Second
+
 func (b *beacon) until(what string, done func() bool) {
 	b.t.Helper()
-	for deadline := time.Now().Add(90 * time.Second); !done(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			b.t.Fatalf("it never happened that %s", what)
 		}
@@ -202,6 +204,15 @@ func (b *beacon) wantRounds(first, last uint64, machines ...*machine) {
 		if _, err := b.chain.VerifyRound(agreed); err != nil {
 			b.t.Fatalf("round %d: %v", round, err)
 		}
+	}
+}
+
+// followTo waits for a round that is many blocks away, and fails if the machine's rounds stop on the way.
+// How long all those blocks take together depends on the cores that the test gets.
+func (m *machine) followTo(round uint64) {
+	m.t.Helper()
+	for next := m.status().Round + 1; next <= round; next++ {
+		m.until(fmt.Sprintf("%s reached round %d", m.name, next), func() bool { return m.status().Round >= next })
 	}
 }
 

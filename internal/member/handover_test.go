@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,6 +61,7 @@ func TestAnOperatorTakesItsSeatBackFromAThief(t *testing.T) {
 	b.wantNewBlocks(all[0], all[1], owner)
 
 	// The thief tries again, knowing of no handover. It is told the lineage, and gets no link.
+	all[0].followTo(first + 2*member.EraseAfter)
 	b.wantRounds(first+2*member.EraseAfter, first+2*member.EraseAfter, all[0], all[1])
 	chaintest.Must(0, os.WriteFile(keyfolder.SeedPath(thief.keys), stolen, 0o600))
 	chaintest.Must(0, os.RemoveAll(filepath.Join(thief.keys, "pending")))
@@ -216,6 +218,7 @@ func TestAllLoseTheirDataAfterAHandoverAndOpenItsRoundsAgain(t *testing.T) {
 		m.start()
 	}
 	unlinked := second + 3*member.EraseAfter/2 + 8
+	rest[0].followTo(unlinked)
 	b.wantRounds(unlinked, unlinked, rest...)
 	for _, m := range leavers {
 		m.start()
@@ -253,9 +256,24 @@ func TestALeaverThatWasDownErasesItsKeysAndStops(t *testing.T) {
 	newcomer.start()
 	all[0].move(spec.Motion{Remove: []string{leaver.name}}, newcomer)
 	unlinked := firstRound(all[0].awaitCommittee(1)) + 2*member.EraseAfter
+	all[0].followTo(unlinked)
 	b.wantRounds(unlinked, unlinked, all[0], all[1], all[2], newcomer)
+
+	// A leaver stays until the beacon has caught up with its clock, which crowded cores never let it do.
+	// So its clock runs at most a block ahead of the rounds, and its time is counted in those.
+	var round atomic.Uint64
+	round.Store(unlinked)
+	leaver.adjust = func(c *member.Config) {
+		c.Now = func() time.Time {
+			return slices.MinFunc([]time.Time{time.Now(), b.chain.Due(round.Load() + 8)}, time.Time.Compare)
+		}
+	}
 	leaver.start()
-	b.until("the leaver erased its keys", func() bool { return !hasKeys(leaver.keys) })
+	for last := unlinked + uint64(patience/b.chain.Period()); hasKeys(leaver.keys); all[0].followTo(round.Add(1)) {
+		if round.Load() >= last {
+			t.Fatal("it never happened that the leaver erased its keys")
+		}
+	}
 	b.until("the leaver stopped", func() bool { return leaver.get("/v1/status") == nil })
 	if !hasKeys(unused) {
 		t.Error("keys that never had a seat were erased")
