@@ -620,7 +620,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) | A beacon that had shrunk learned no address, and erased no key | fixed | two testers |
 | [CO2](bugs/CO2-bad-bit-in-the-address-book.md) | One bad bit in the book of addresses took a member out | fixed | a tester |
 | [CO3](bugs/CO3-moved-and-dead-halt.md) | With f members moved, f dead ones halt a committee of 3f + 1 | open | a tester |
-| [OT9](bugs/OT9-old-peers-file-overrules.md) | An old list of peers overrules a learned address for ever | open | a tester |
+| [OT9](bugs/OT9-old-peers-file-overrules.md) | An old list of peers overruled a learned address for ever | fixed | a tester |
+| [KB9](bugs/KB9-three-hundred-starve.md) | Three hundred members under attack opened no round on 32 cores | open | the benchmark |
+| [KB10](bugs/KB10-crowded-cores-at-120.md) | On crowded cores, 120 members put rounds over 5 s apart | open | the fault scenarios |
+| [KB11](bugs/KB11-flood-slows-heights.md) | Under a flood, a height can take longer than its block lasts | open | the fault scenarios |
+| [KB16](bugs/KB16-whole-blocks-in-a-large-committee.md) | Colluders can keep whole blocks out of a large committee | open | a review |
+| [KB18](bugs/KB18-members-stay-without-records.md) | Beyond f faults, members can stay without signing records | open | a review |
+| [KB19](bugs/KB19-chain-for-draws-is-late.md) | Faulty members make the rounds of a chain for draws late | open | the benchmark of draws |
+| [KB20](bugs/KB20-loose-ends-of-the-tests.md) | A leaver's test failed on crowded cores, and three loose ends | fixed in part | CI and a review |
 | [NO2](bugs/NO2-documented-command-deleted.md) | A command that the released manual names was deleted | fixed | a tester |
 | [KB21](bugs/KB21-briefs-load-loses-reads.md) | The brief's own load loses reads and deliveries | open | a tester |
 | [KB23](bugs/KB23-flood-fills-every-block.md) | A stranger can fill every block | open | a review |

@@ -14,6 +14,7 @@ import (
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
@@ -138,6 +139,17 @@ func TestAMirrorWithNoRoundCountsOnlyUntilOneIsDue(t *testing.T) {
 	}
 	if mirror.SetClock(apitest.Network().Due(1)); weigh(t, mirror) {
 		t.Error("it counts, though another may hold rounds")
+	}
+}
+
+// A member cannot tell this from the last case of the test above, so only one of the two can pass.
+func TestAChainThatStartsLateBeginsThoughAMirrorIsDown(t *testing.T) {
+	if known.Bug(t, "TP1", "the member waits for its other mirror") {
+		return
+	}
+	mirror := apitest.Start(t)
+	if mirror.SetClock(apitest.Network().Due(5)); !weigh(t, mirror) {
+		t.Error("the chain has not begun, and the member waits for its other mirror")
 	}
 }
 

@@ -7,11 +7,20 @@ It applies to 4, 7, 10 or 100 members, and not to 120. The case with a restart w
 
 **Cause.** A hearing leaves f learned addresses out, since thieves of f keys may have moved those seats. The rest of a quorum is only 2f here, so it counts for f, and f + 1 are needed. A mover's link is new too, so an agreed block needs that hearing.
 
-**What was weighed.** Nothing was built.
+**No count can mend it.** The member hears f listed and f learned addresses. So does a sleeper that f hostile machines and f stolen seats tell a lie, which is the first case of `TestSeatsThatThievesHaveMovedDoNotAddUp`.
 
-| option | verdict |
+**The attempt that failed.** A block needs no hearing if f + 1 have signed it over old links. So we had a member make its new links old by a hearing in good times, whenever f deaths would leave it too few for one later.
+
+| trial, once each | result |
+| --- | --- |
+| ten real members: three move, and three others die | The beacon went on for the six blocks that we watched. |
+| the same, and then one renews, as in the tester's script | **It halted.** New keys make new links, and no hearing was left to make those old. |
+| seven on a fake clock: thieves move two seats, and later sign a block with one hostile machine and a retired quorum's keys | **The member took that block.** Without the change it refused. |
+
+The change would hand thieves old links, which they now get only if a hearing happens to follow their move. That risks a second value, so we took it out.
+
+| other option | verdict |
 | --- | --- |
 | Leave out f − 1 | It was [tried before](../attacking-pieces-and-sorters.md), and let the thieves of two committees add up. |
-| Count a moved peer in full if it answers over an old link, as the tester suggested | By reading, that does the same to a frozen member, whose old links may lead to thieves of keys that were then in office. |
-| Make movers' links old in good times | It should spare a running member the hearing, but not one that restarts or renews. It is left to try. |
-| Let the operator key sign a move, which would then count as listed | It is left to try. `lab/sim` needs moves first. |
+| Count a moved peer in full over an old link, or while the clock says that no key has leaked | By reading, either does the same to a frozen member. |
+| Let the operator key sign a move, which would then count as listed | It is left to try, and needs a new message and a new step for operators. |

@@ -1,9 +1,14 @@
-# OT9: An old list of peers overrules a learned address for ever
+# OT9: An old list of peers overruled a learned address for ever
 
-**State:** open. **Found by:** a tester. **Test:** `TestAnOldPeersFileDoesNotOverruleALearnedAddress`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAnOldPeersFileDoesNotOverruleALearnedAddress`, `TestALineThatChangedWhileTheMemberWasDownIsTriedToo`, `TestNoOutageUndoesALineThatHasAnswered`, `TestAnOverruledAddressComesBackOnlyByAHearing`
 
-**How it shows.** A peer moves, the operator refreshes `peers.json`, and the peer moves again. The first file is then restored. That member goes on calling the dead address, and has one witness fewer (P96). A fresh `peers.json` cures it.
+**How it showed.** A peer moved, the operator refreshed `peers.json`, and the peer moved again. The first file was then restored. That member went on calling the dead address, and had one witness fewer (P96).
 
-**Cause.** `addresses.Book.Learned` takes any change of a line for the operator's ruling, and the peer's unchanged record is not considered again.
+**Cause.** Any change of a line counted as the operator's ruling, and the peer's unchanged record was never considered again. After a restart that record was dropped as outdated, which also undid the fix of [NR6](NR6-deleted-line.md).
 
-**What is left to try.** Consider the record again when the listed address does not answer with the seat's key. That must not undo an operator's private address during a short outage, or spend the probes that a true move needs. Nothing was built.
+**Fix.** A changed line still wins at once, but is on trial until the seat's key has answered there. The book then notes that, so no outage undoes a private address.
+If the seat twice answers only at its learned address, 30 s apart, that is adopted again like any move, by a hearing. A thief of the keys gains nothing, since it could always sign a new address.
+
+**Cost.** The book has one more field, which older releases ignore. An operator who lists an address over 30 s before it works loses that edit, and the log says so.
+
+**Replayed** on six real members: the address was back 35 s after the old file was.

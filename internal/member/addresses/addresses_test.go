@@ -18,7 +18,6 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // A world is four members, whose messages arrive at once. Member i is listed at "old-i:1".
@@ -28,6 +27,7 @@ type world struct {
 	members  []*Service
 	unlinked [2]int // one pair without a link, if they differ
 	deaf     bool   // no hearing succeeds
+	down     string // an address at which nobody answers
 	hearings int
 	calls    chan string
 	proxies  map[string]int // addresses that pass calls on to a member
@@ -86,6 +86,9 @@ func (w *world) start(i int, address string) {
 
 func (w *world) callAt(_ context.Context, address string, m wire.Message) (wire.Message, error) {
 	w.calls <- address
+	if address == w.down {
+		return nil, os.ErrDeadlineExceeded
+	}
 	for i, s := range w.members {
 		if to, isProxy := w.proxies[address]; s.Address == address || address == fmt.Sprintf("old-%d:1", i) || (isProxy && to == i) {
 			return s.Answer(m.(*wire.WantAddress)), nil
@@ -293,9 +296,6 @@ func TestABadBitInEitherCopyOfTheBookCostsNoAddress(t *testing.T) {
 }
 
 func TestAnOldPeersFileDoesNotOverruleALearnedAddress(t *testing.T) {
-	if known.Bug(t, "OT9", `has learned "" for member 1`) {
-		return
-	}
 	inWorld(t, func(w *world) {
 		w.start(1, "new:1")
 		w.pass(3 * offpeak.Beat)

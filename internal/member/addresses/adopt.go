@@ -1,6 +1,7 @@
 package addresses
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -42,22 +43,25 @@ func NewHearingBudget() *rate.Limiter { return rate.NewLimiter(rate.Every(hearEv
 // adopt brings the book up to date with the offers, as far as the budgets allow.
 func (s *Service) adopt(ctx context.Context) {
 	entries := maps.Clone(s.Book.all())
-	var moves []*offer
+	var moves, overruled []*offer
 	for _, o := range s.othersOffers() {
 		name, address := string(o.record.Name), string(o.record.Address)
 		switch e, held := entries[name]; {
 		case held && s.Book.Learned(name) == "" && s.Book.listed(name) == "": // its line was deleted, which rules nothing
 			moves = append(moves, o)
+		case agree(e.record, o.record) && e.isOnTrial(s.Book.listed(name)):
+			overruled = append(overruled, o)
 		case agree(e.record, o.record):
+			o.trial = trial{}
 		case held && string(e.record.Address) == address: // new keys, in the same place
-			entries[name] = entry{o.record, e.listed, e.span}
+			entries[name] = entry{o.record, e.listed, e.answered, e.span}
 		case address == cmp.Or(s.Book.Learned(name), s.Book.listed(name)): // it changes nothing here, but can be passed on
 			entries[name] = entry{record: o.record, listed: s.Book.listed(name)}
 		default:
 			moves = append(moves, o)
 		}
 	}
-	s.probeAll(ctx, moves)
+	s.probeAll(ctx, append(moves, s.tryEdits(ctx, entries, overruled)...))
 	for name, r := range s.proved {
 		// The operator's own word needs no hearing, and thieves may have moved too many seats for one.
 		if listed := s.Book.listed(name); string(r.Address) == listed {
@@ -112,11 +116,19 @@ func (s *Service) probeAll(ctx context.Context, moves []*offer) {
 // probe reports whether a record's owner answers at its address, and still claims it. So an old record is
 // of no use even to one who has got hold of the old address, and who passes calls on to the new one.
 func (s *Service) probe(ctx context.Context, r *wire.Address) bool {
-	want := &wire.WantAddress{Name: r.Name}
-	rand.Read(want.Nonce[:])                            // it never fails
-	answer, _ := s.CallAt(ctx, string(r.Address), want) // a failure is no answer
+	return agree(s.claimAt(ctx, string(r.Address), r.Name), r)
+}
+
+// claimAt returns the record that a seat's key signs now when it is called at an address, or nil.
+func (s *Service) claimAt(ctx context.Context, address string, name []byte) *wire.Address {
+	want := &wire.WantAddress{Name: name}
+	rand.Read(want.Nonce[:])                  // it never fails
+	answer, _ := s.CallAt(ctx, address, want) // a failure is no answer
 	proof, _ := answer.(*wire.Address)
-	return agree(proof, r) && proof.Nonce == want.Nonce && isValid(s.Chain.Newest(), proof)
+	if proof == nil || !bytes.Equal(proof.Name, name) || proof.Nonce != want.Nonce || !isValid(s.Chain.Newest(), proof) {
+		return nil
+	}
+	return proof
 }
 
 // lapsed returns the names whose keys have been out of office for long enough.
@@ -149,7 +161,7 @@ func (s *Service) settle(ctx context.Context, entries map[string]entry, lapsed [
 	extendSpans(entries, inOffice)
 	for name, r := range s.proved {
 		if isSeated(inOffice, r) {
-			entries[name] = entry{r, s.Book.listed(name), span{inOffice.Number, inOffice.Number}}
+			entries[name] = entry{record: r, listed: s.Book.listed(name), span: span{inOffice.Number, inOffice.Number}}
 			s.Log.Info("learned a member's address", "member", name, "address", string(r.Address))
 		}
 	}

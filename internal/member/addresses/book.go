@@ -24,6 +24,8 @@ type Book struct {
 type entry struct {
 	record *wire.Address
 	listed string // the peers file's line when the address was adopted, by which a later edit shows
+	// answered is the last such edit at which the seat has answered.
+	answered string
 	span
 }
 
@@ -34,6 +36,7 @@ type savedEntry struct {
 	Serial    uint64   `json:"serial"`
 	Signature spec.Hex `json:"signature"`
 	Listed    string   `json:"listed"`
+	Answered  string   `json:"answered,omitempty"`
 	First     uint64   `json:"first_committee"`
 	Last      uint64   `json:"last_committee"`
 }
@@ -70,7 +73,7 @@ func (b *Book) Load() (err error) {
 		r := &wire.Address{Name: []byte(e.Name), Address: []byte(e.Address), Serial: e.Serial}
 		copy(r.Key[:], e.Key)
 		copy(r.Signature[:], e.Signature)
-		entries[e.Name] = entry{r, e.Listed, span{e.First, e.Last}}
+		entries[e.Name] = entry{r, e.Listed, e.Answered, span{e.First, e.Last}}
 	}
 	b.entries.Store(&entries)
 	return nil
@@ -85,7 +88,7 @@ func (b *Book) replace(entries map[string]entry) error {
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		e, r := entries[name], entries[name].record
 		saved = append(saved, savedEntry{
-			name, string(r.Address), r.Key[:], r.Serial, r.Signature[:], e.listed, e.first, e.last,
+			name, string(r.Address), r.Key[:], r.Serial, r.Signature[:], e.listed, e.answered, e.first, e.last,
 		})
 	}
 	data, err := json.Marshal(saved)

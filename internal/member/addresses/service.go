@@ -7,6 +7,7 @@
 //
 //	service.go  passes records between peers
 //	adopt.go    decides which of them to use
+//	edits.go    tells an operator's ruling from an old copy of the peers file
 package addresses
 
 import (
@@ -72,6 +73,7 @@ type offer struct {
 	// These are the adopter's. They spread the probes out, since a firewall may be opened some time after a move.
 	pause   delay.Backoff
 	probeAt time.Time
+	trial   trial
 }
 
 // New returns a service that does nothing until it is run.
@@ -147,7 +149,8 @@ func (s *Service) note(r wire.Address) {
 	} else if old != nil && old.record.Key == r.Key {
 		next.probes = old.probes
 	}
-	if r.Nonce == [32]byte{} && !outdates(s.Book.all()[name].record) && isValid(s.Chain.Newest(), &r) {
+	adopted := s.Book.all()[name].record // which is an offer again after a restart, since the peers file may have changed
+	if r.Nonce == [32]byte{} && (agree(adopted, &r) || !outdates(adopted)) && isValid(s.Chain.Newest(), &r) {
 		r.Name, r.Address = bytes.Clone(r.Name), bytes.Clone(r.Address) // which lie in the link's buffer
 		s.offers[name] = next
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
@@ -89,5 +90,58 @@ func TestWithFDownAMemberThatHadVotedReturnsFromAnEmptyDisk(t *testing.T) {
 		c.dropWhen(nil)
 		c.rebuild(0)
 		c.decide(1, 10*time.Minute)
+	})
+}
+
+// Member 0 helps to make no block, as if it were too slow for that. With the two colluders it is one fault too many.
+func TestAMemberThatMakesNoBlockGetsARecordThoughColludersIgnoreItsPoll(t *testing.T) {
+	if known.Bug(t, "KB18", `height 6 was not decided within`) {
+		return
+	}
+	scenario(t, 7, func(c *cluster) {
+		c.start(0, 1, 2, 3, 4, 5, 6)
+		c.decide(1, time.Minute)
+		c.dropWhen(func(from, _ int, m wire.Message) bool { _, answers := m.(*wire.PollReply); return answers && from >= 5 })
+		c.rebuild(0)
+		for height := uint64(2); height <= 5; height++ {
+			c.await(height)
+			time.Sleep(time.Minute)
+			c.decide(height, time.Minute)
+		}
+		c.members[5].crash()
+		c.members[6].crash()
+		c.decide(6, 10*time.Minute)
+	})
+}
+
+// No resume helps here, since package resume refuses height 1.
+func TestAChainBeginsThoughOverAThirdHaveLostTheirRecords(t *testing.T) {
+	if known.Bug(t, "KB18", `height 1 was not decided within`) {
+		return
+	}
+	scenario(t, 4, func(c *cluster) {
+		c.await(1)
+		c.start(2, 3)
+		c.rebuild(0, 1)
+		time.Sleep(time.Minute)
+		c.decide(1, 10*time.Minute)
+	})
+}
+
+// The first three proposers are dead. The blocks take no time to make here, so the turns alone make the gap.
+func TestAChainForDrawsHasARoundEvery5SecondsWithAThirdDead(t *testing.T) {
+	if known.Bug(t, "KB19", `two rounds are [\d.]+s apart`) {
+		return
+	}
+	scenario(t, 10, func(c *cluster) {
+		draws := chaintest.Must(schedule.DeriveForDraws(c.Params, 10))
+		c.Network = chaintest.New(1, 10, draws.Params)
+		c.settle(3, 4, 5, 6, 7, 8, 9)
+		firstSealedIsDue := time.Now().Add(draws.Lookahead() - draws.Span())
+		c.enter(1)
+		c.awaitAll(time.Minute, 3, 4, 5, 6, 7, 8, 9)
+		if gap := draws.Period() + time.Since(firstSealedIsDue); gap > 5*time.Second {
+			t.Errorf("two rounds are %v apart", gap)
+		}
 	})
 }

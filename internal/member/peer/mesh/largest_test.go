@@ -3,18 +3,24 @@ package mesh
 import (
 	"testing"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
-// The hub gets the limits of a committee in which a seat's own room is much less than a block.
+// shareOneRoom gives the hub the limits of a committee in which a seat's own room is much less than a block.
+func (s *star) shareOneRoom() {
+	for _, p := range s.members[hub].table.Load().peers {
+		limits := *p.account.Limits()
+		limits.OwnUnfinished, limits.CommonUnfinished = block/10, 2*block
+		p.account.SetLimits(limits)
+	}
+}
+
 func TestUnaskedMessagesShareOneRoomAndMakeWayForAnAnswer(t *testing.T) {
-	const colluders, honest, own, common = 4, 4, block / 10, 2 * block
+	const colluders, honest = 4, 4
 	withStar(t, colluders+1, func(t *testing.T, s *star) {
 		h := s.members[hub]
-		for _, p := range h.table.Load().peers {
-			limits := *p.account.Limits()
-			limits.OwnUnfinished, limits.CommonUnfinished = own, common
-			p.account.SetLimits(limits)
-		}
+		s.shareOneRoom()
 		for peer := range colluders {
 			s.sendHalves(peer, History)
 		}
@@ -27,5 +33,27 @@ func TestUnaskedMessagesShareOneRoomAndMakeWayForAnAnswer(t *testing.T) {
 		if took := s.took(start, hub, 'b'); took > time.Second {
 			t.Errorf("the answer took %v", took)
 		}
+	})
+}
+
+// Under protocol 1 a maker sends its block whole, and unasked. A false claim of a height gets a colluder asked.
+func TestAMakersWholeBlockArrivesThoughColludersFillTheRoom(t *testing.T) {
+	if known.Bug(t, "KB16", "the maker's link was closed") {
+		return
+	}
+	const colluders, maker = 2, 2
+	withStar(t, colluders+1, func(t *testing.T, s *star) {
+		h := s.members[hub]
+		s.shareOneRoom()
+		for peer := range colluders {
+			s.sendHalves(peer, History)
+			h.Asked(peer)
+		}
+		start, link := time.Now(), h.link(maker, Bulk)
+		s.members[maker].SendPaced(OwnBlock, hub, tagged('b', block))
+		if time.Sleep(time.Second); link.closed.Load() {
+			t.Fatal("the maker's link was closed")
+		}
+		s.took(start, hub, 'b')
 	})
 }

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"flag"
+	"os/exec"
+	"runtime"
+	"strings"
+	"testing"
+
+	"tallyglass.example/tallyglass/internal/testkit/known"
+)
+
+var crowdedFlag = flag.Bool("crowded", false, "play the runs that fail on crowded cores, if taskset gives just so many")
+
+// playOn runs a command of the laboratory, if it has the cores on which that was seen to fail.
+func playOn(t *testing.T, cores int, command string) {
+	if !*crowdedFlag || runtime.NumCPU() != cores {
+		t.Skipf("it needs -crowded, and %d cores to itself", cores)
+	}
+	if said, err := exec.CommandContext(t.Context(), "go", strings.Fields("run . "+command)...).CombinedOutput(); err != nil {
+		t.Errorf("%v:\n%s", err, said)
+	}
+}
+
+func TestBlocksKeepUpUnderAFloodOnOneCore(t *testing.T) {
+	if known.Bug(t, "KB11", `the block at \S+ did not come in time|sealed rounds fell to -`) {
+		return
+	}
+	playOn(t, 1, "chaos worst-order --members 16 --load 50 --warmup 25s --uplink 100mbit")
+}
+
+func TestAllOf120SeatsAreReplacedOnTimeOnEightCores(t *testing.T) {
+	if known.Bug(t, "KB10", `on-time +BROKEN`) {
+		return
+	}
+	playOn(t, 8, "chaos replace-all --members 120")
+}
+
+func TestThreeHundredMembersOutlastAnAttackOn32Cores(t *testing.T) {
+	if known.Bug(t, "KB9", `a promise was broken`) {
+		return
+	}
+	playOn(t, 32, "bench --members 300 --attack all-and-pieces --regions --lookahead 348s --warmup 90s --rounds 60")
+}
