@@ -10,6 +10,7 @@ import (
 
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // needReceipts opens a folder anew, and asks it for results.
@@ -131,26 +132,100 @@ func TestABatchOfWhichOnlyTheSpareIsLeftIsTakenUp(t *testing.T) {
 	}
 }
 
-func TestASpareGoesOnlyLongAfterItsBatchIsRetired(t *testing.T) {
+// newFolder has no office.
+func newFolder(t *testing.T, c *client.Client) *folder {
+	f := must(openFolder(t.Context(), t.TempDir(), draw.NewOrganiser(), c.Chain().Hash()))
+	t.Cleanup(func() { f.lock.release() })
+	return f
+}
+
+func drawsIn(f *folder, b *draw.Batch) int {
+	copies, err := f.read(b.ID())
+	if err != nil {
+		return 0
+	}
+	return copies[0].draws.Len()
+}
+
+func TestABatchOutlivesItsRetiredFileAtAnyAge(t *testing.T) {
 	t.Parallel()
 	c, _, _ := live(t, 1)
-	f := must(openFolder(t.Context(), t.TempDir(), draw.NewOrganiser(), c.Chain().Hash()))
-	defer f.lock.release()
-	past := time.Now().Add(-spareTime - time.Hour)
-	b, text := savedBatch(c, f.organiser, past)
-	must(0, f.begin(b).save(b.Len()-1))
-	hasSpare := func(retired []byte, at time.Time) bool {
-		must(0, os.WriteFile(f.pathOf(retiredDir, b.ID()), retired, 0o600))
-		must(0, os.Chtimes(f.pathOf(retiredDir, b.ID()), at, at))
-		next, _ := savedBatch(c, f.organiser, time.Now())
-		must(0, f.begin(next).save(0))
-		f.retire(next.ID(), f.pathOf(waitingDir, next.ID()))
-		_, err := os.Stat(f.pathOf(spareDir, b.ID()))
-		return err == nil
+	f, past := newFolder(t, c), time.Now().AddDate(-1, 0, 0)
+	old, text := savedBatch(c, f.organiser, past)
+	next, _ := savedBatch(c, f.organiser, time.Now())
+	retired := f.pathOf(retiredDir, old.ID())
+	for _, b := range []*draw.Batch{old, next} {
+		must(0, f.begin(b).save(b.Len()-1))
+		f.retire(b.ID(), f.pathOf(waitingDir, b.ID()))
+		must(0, os.Chtimes(retired, past, past))
 	}
-	if !hasSpare(text, time.Now()) || !hasSpare(text[:len(text)-1], past) {
-		t.Error("a spare that may be needed is gone")
-	} else if hasSpare(text, past) {
-		t.Error("a spare stays for ever")
+	must(0, os.WriteFile(retired, text[:len(text)/2], 0o600))
+	if n := drawsIn(f, old); n != 3 {
+		t.Errorf("an old copy over the retired file leaves %d draws of 3", n)
+	}
+	must(0, os.Remove(retired))
+	if n := drawsIn(f, old); n != 3 {
+		t.Errorf("a backup that took the retired files a year ago has %d draws of 3", n)
+	}
+}
+
+func TestASpareNeedsNoLink(t *testing.T) {
+	t.Parallel()
+	elsewhere, err := os.MkdirTemp("/dev/shm", "spare")
+	if err != nil {
+		t.Skip("there is no second file system, to which a link would fail")
+	}
+	defer os.RemoveAll(elsewhere)
+	c, _, _ := live(t, 1)
+	f := newFolder(t, c)
+	must(0, os.Symlink(elsewhere, filepath.Join(f.dir, spareDir)))
+	b, text := savedBatch(c, f.organiser, time.Now())
+	file := f.begin(b)
+	needSpare := func(when string) {
+		if spare, _ := os.ReadFile(f.pathOf(spareDir, b.ID())); !bytes.Equal(spare, must(os.ReadFile(file.path))) {
+			t.Errorf("the spare differs after %s", when)
+		}
+	}
+	must(0, file.save(2))
+	needSpare("the first write")
+	must(b.Add(dice, nil, b.Ticket(0).Code.Closes()))
+	must(0, file.save(3))
+	needSpare("the second")
+	must(0, file.takeBack(int64(len(text))))
+	needSpare("a write is taken back")
+}
+
+func TestASpareIsMendedWithItsFile(t *testing.T) {
+	t.Parallel()
+	c, _, _ := live(t, 1)
+	f := newFolder(t, c)
+	b, text := savedBatch(c, f.organiser, time.Now())
+	file := f.begin(b)
+	must(0, file.save(2))
+	for _, restored := range [][]string{{waitingDir, spareDir}, {spareDir}} {
+		for _, dir := range restored {
+			must(0, writeWhole(f.pathOf(dir, b.ID()), text[:len(text)/2]))
+		}
+		file.mend()
+		if !bytes.Equal(must(os.ReadFile(f.pathOf(spareDir, b.ID()))), text) {
+			t.Errorf("the spare stays short after a restore of %v", restored)
+		}
+	}
+}
+
+func TestARestoreOverAStoppedOfficeKeepsItsLastSales(t *testing.T) {
+	if known.Bug(t, "XO2", "sales are lost") {
+		return
+	}
+	c, _, _ := live(t, 1)
+	f := newFolder(t, c)
+	b, backup := savedBatch(c, f.organiser, time.Now())
+	must(b.Add(dice, nil, b.Ticket(0).Code.Closes()))
+	must(0, f.begin(b).save(3))
+	for _, dir := range []string{waitingDir, spareDir} {
+		must(0, os.WriteFile(f.pathOf(dir, b.ID()), backup, 0o600))
+	}
+	if drawsIn(f, b) != 4 {
+		t.Error("the last sales are lost")
 	}
 }

@@ -55,13 +55,15 @@ func (f *file) end(wait time.Duration) (saved int, isExact bool) {
 	return f.saved, f.writing == nil && !f.isLong
 }
 
-// mend writes the saved draws again if the file has been shortened or removed, as by a restore beside the office.
+// mend writes the saved draws again if the file or its spare has been shortened or removed, as by a restore.
 func (f *file) mend() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.saved == 0 || f.writing != nil {
 		return
-	} else if info, err := os.Stat(f.path); err == nil && info.Size() >= f.size {
+	}
+	defer f.folder.keepSpare(f.draws.ID(), f.path)
+	if info, err := os.Stat(f.path); err == nil && info.Size() >= f.size {
 		return
 	}
 	var whole bytes.Buffer
@@ -131,8 +133,8 @@ func (f *file) append(from int, offset int64) (saved int, size int64, _ error) {
 	if err == nil && from == 0 {
 		err = durable.Flush(filepath.Dir(f.path))
 	}
-	if err == nil && from == 0 {
-		f.folder.addSpare(f.draws.ID(), f.path)
+	if err == nil {
+		f.folder.keepSpare(f.draws.ID(), f.path)
 	}
 	size, _ = out.Seek(0, io.SeekCurrent)
 	return saved, size, err
@@ -140,13 +142,21 @@ func (f *file) append(from int, offset int64) (saved int, size int64, _ error) {
 
 // takeBack removes what a failed write has left, which needs no room on the disk.
 func (f *file) takeBack(size int64) error {
+	spare := f.folder.pathOf(spareDir, f.draws.ID()) // which has it too, if the write was only too slow
 	if size == 0 {
-		_ = os.Remove(f.folder.pathOf(spareDir, f.draws.ID())) // there is one if the write was only too slow
+		_ = os.Remove(spare)
 		return os.Remove(f.path)
-	} else if info, err := os.Stat(f.path); err != nil || info.Size() < size {
+	} else if _, err := os.Lstat(spare); err != nil {
+		return shorten(f.path, size)
+	}
+	return cmp.Or(shorten(f.path, size), shorten(spare, size))
+}
+
+func shorten(path string, size int64) error {
+	if info, err := os.Stat(path); err != nil || info.Size() < size {
 		return err
-	} else if err := os.Truncate(f.path, size); err != nil {
+	} else if err := os.Truncate(path, size); err != nil {
 		return err
 	}
-	return durable.Flush(f.path)
+	return durable.Flush(path)
 }

@@ -12,10 +12,12 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -26,16 +28,13 @@ import (
 )
 
 // A batch is in waitingDir until its ID has a final stamp, and in retiredDir from then on. A backup that runs
-// meanwhile may find it in neither, so its first file has a second name in spareDir, which outlasts the move.
+// meanwhile may find it in neither, so it is also in spareDir, from its first sale and for good.
 const waitingDir, retiredDir, spareDir = "waiting", "done", "spare"
 
-const batchSuffix, minuteLayout = ".jsonl", "20060102-1504"
+const batchSuffix, spareSuffix, minuteLayout = ".jsonl", ".spare", "20060102-1504"
 
 // batchName also fits the names that programs give to a second copy of a file.
 var batchName = regexp.MustCompile(`(\d{8}-\d{4})-([0-9a-f]{40})`)
-
-// spareTime is how long a retired batch keeps its spare, and so how long copying the folder may take.
-const spareTime = 7 * 24 * time.Hour
 
 // A folder holds an office's batches.
 type folder struct {
@@ -69,7 +68,7 @@ func openFolder(ctx context.Context, dir string, organiser *draw.Organiser, chai
 func (f *folder) pathOf(dir string, id beacon.DrawID) string {
 	name := fmt.Sprintf("%s-%x%s", id.Closes().Format(minuteLayout), id[4:], batchSuffix)
 	if dir == spareDir {
-		name += ".spare" // so that a program which reads every .jsonl counts no sale twice
+		name += spareSuffix // so that a program which reads every .jsonl counts no sale twice
 	}
 	return filepath.Join(f.dir, dir, name)
 }
@@ -89,12 +88,37 @@ func (f *folder) begin(draws *draw.Batch) *file {
 	return &file{folder: f, draws: draws, path: f.pathOf(waitingDir, draws.ID())}
 }
 
-// addSpare gives a batch's file its second name. No sale depends on that, since some file systems have no links.
-func (f *folder) addSpare(id beacon.DrawID, path string) {
-	err := cmp.Or(os.MkdirAll(filepath.Join(f.dir, spareDir), 0o700), os.Link(path, f.pathOf(spareDir, id)))
-	if err != nil && !errors.Is(err, fs.ErrExist) {
+// keepSpare sees that a batch's spare is as long as the file at path. No sale depends on that.
+func (f *folder) keepSpare(id beacon.DrawID, path string) {
+	spare := f.pathOf(spareDir, id)
+	if _, err := os.Lstat(spare); err != nil && durable.MkdirAll(filepath.Dir(spare)) == nil {
+		_ = os.Link(path, spare) // which saves writing twice, where the file system has links
+	}
+	if err := extend(spare, path); err != nil {
 		slog.Warn("a backup that is made while the office runs may miss a batch", "why", err)
 	}
+}
+
+// extend adds to a copy the bytes that its original has beyond it.
+func extend(path, original string) error {
+	var size int64
+	if info, err := os.Stat(path); err == nil {
+		size = info.Size()
+	}
+	if info, err := os.Stat(original); err != nil || info.Size() <= size {
+		return err
+	}
+	in, err := os.Open(original)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(out, size), io.NewSectionReader(in, size, math.MaxInt64-size))
+	return cmp.Or(err, out.Sync(), out.Close())
 }
 
 // waiting returns the files of each batch that may have no stamp yet.
@@ -113,15 +137,24 @@ func (f *folder) waiting() (map[beacon.DrawID][]string, error) {
 func (f *folder) unretired() ([]beacon.DrawID, error) {
 	waiting, err := f.waiting()
 	ids := slices.Collect(maps.Keys(waiting))
-	spares, _ := os.ReadDir(filepath.Join(f.dir, spareDir))
-	for _, spare := range spares {
-		if id, ok := idIn(spare.Name()); ok && waiting[id] == nil {
-			if _, err := os.Stat(f.pathOf(retiredDir, id)); errors.Is(err, fs.ErrNotExist) {
-				ids = append(ids, id)
-			}
+	retired := f.namesIn(retiredDir)
+	for name := range f.namesIn(spareDir) {
+		if retired[strings.TrimSuffix(name, spareSuffix)] {
+			continue
+		} else if id, ok := idIn(name); ok && waiting[id] == nil {
+			ids = append(ids, id)
 		}
 	}
 	return ids, err
+}
+
+func (f *folder) namesIn(dir string) map[string]bool {
+	entries, _ := os.ReadDir(filepath.Join(f.dir, dir))
+	names := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		names[entry.Name()] = true
+	}
+	return names
 }
 
 // read returns a batch's copies, of which the first has the most draws. It fails if none has any.
@@ -207,7 +240,7 @@ func (f *folder) parse(id beacon.DrawID, start, text []byte) (*draw.Batch, error
 func (f *folder) retire(id beacon.DrawID, path string) {
 	retired := f.pathOf(retiredDir, id)
 	if _, err := os.Lstat(retired); errors.Is(err, fs.ErrNotExist) {
-		f.dropOldSpares()
+		f.keepSpare(id, path)
 		if text, err := os.ReadFile(path); err == nil {
 			_ = writeWhole(retired, text)
 		}
@@ -215,20 +248,6 @@ func (f *folder) retire(id beacon.DrawID, path string) {
 	waiting, _ := f.waiting()
 	for _, path := range waiting[id] {
 		f.drop(id, path)
-	}
-}
-
-func (f *folder) dropOldSpares() {
-	entries, _ := os.ReadDir(filepath.Join(f.dir, spareDir))
-	for _, entry := range entries { // oldest first
-		id, ok := idIn(entry.Name())
-		if !ok {
-			continue
-		} else if time.Since(id.Closes()) < spareTime {
-			return
-		} else if info, err := os.Stat(f.pathOf(retiredDir, id)); err == nil && time.Since(info.ModTime()) > spareTime {
-			f.drop(id, filepath.Join(f.dir, spareDir, entry.Name()))
-		}
 	}
 }
 

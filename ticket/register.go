@@ -164,7 +164,7 @@ func (o *Office) recall(id beacon.DrawID) (*batch, error) {
 	o.batches[id] = b
 	o.work.Go(func() {
 		if !isRetired {
-			o.folder.addSpare(id, copies[0].path)
+			o.folder.keepSpare(id, copies[0].path)
 		}
 		claim, _ := copies[0].draws.Cut() // it is not empty
 		o.register(b, claim)

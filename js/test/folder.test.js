@@ -71,20 +71,48 @@ test("a slow copy has every earlier batch", async (t) => {
   assert.equal((await folder.read(claim))[0].batch.size, 1);
 });
 
-test("a spare goes only long after its batch is retired", async (t) => {
+test("a batch outlives its retired file at any age", async (t) => {
+  t.mock.method(console, "warn", () => {});
   const [folder, past] = [await newFolder(t), batch.head.minute * 60_000];
+  const retire = ({ claim }) => folder.retire(claim, folder.path("waiting", claim));
+  const retired = folder.path("done", batch.claim);
   await new BatchFile(batch, folder).save();
-  t.mock.method(Date, "now", () => past + 8 * DAY);
-  const hasSpare = async (retired, at) => {
-    fs.writeFileSync(folder.path("done", batch.claim), retired);
-    fs.utimesSync(folder.path("done", batch.claim), at / 1000, at / 1000);
-    const { claim } = Batch.start(organiser, chain, Date.now());
-    await folder.retire(claim, folder.path("waiting", claim));
-    return fs.existsSync(folder.path("spare", batch.claim));
-  };
-  assert.ok(await hasSpare(batch.lines(0), past + 2 * DAY));
-  assert.ok(await hasSpare(batch.lines(0).slice(0, -1), past));
-  assert.ok(!(await hasSpare(batch.lines(0), past)));
+  await retire(batch);
+  fs.utimesSync(retired, past / 1000, past / 1000);
+  t.mock.method(Date, "now", () => past + 365 * DAY);
+  await retire(Batch.start(organiser, chain, Date.now()));
+  fs.writeFileSync(retired, batch.first(1).lines(0));
+  assert.equal((await folder.read(batch.claim))[0].batch.size, batch.size);
+  fs.rmSync(retired);
+  assert.equal((await folder.read(batch.claim))[0].batch.size, batch.size);
+});
+
+// No link leads to another file system.
+test("a spare needs no link", { skip: !fs.existsSync("/dev/shm") }, async (t) => {
+  const [folder, elsewhere] = [await newFolder(t), fs.mkdtempSync("/dev/shm/spare")];
+  t.after(() => fs.rmSync(elsewhere, { recursive: true }));
+  fs.symlinkSync(elsewhere, join(folder.dir, "spare"));
+  await withOffice(t, folder.dir, async (sell) => {
+    for (let i = 0; i < 3; i++) {
+      await sell();
+      const [[claim, [path]]] = await folder.waiting();
+      assert.deepEqual(fs.readFileSync(folder.path("spare", claim)), fs.readFileSync(path));
+    }
+  });
+});
+
+test("a spare is mended with its file", async (t) => {
+  const folder = await newFolder(t);
+  const file = new BatchFile(batch, folder);
+  await file.save();
+  for (const restored of [["waiting", "spare"], ["spare"]]) {
+    for (const path of restored.map((state) => folder.path(state, batch.claim))) {
+      fs.rmSync(path);
+      fs.writeFileSync(path, batch.first(1).lines(0));
+    }
+    await file.mend();
+    assert.equal(fs.readFileSync(folder.path("spare", batch.claim), "utf8"), batch.lines(0));
+  }
 });
 
 test("a restore gives a folder no second seller", async (t) => {

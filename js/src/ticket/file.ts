@@ -13,6 +13,38 @@ export async function sync(path: string): Promise<void> {
   await file.sync().finally(() => file.close());
 }
 
+const sizeOf = async (path: string) => (await lstat(path).catch(() => ({ size: 0 }))).size;
+
+/** Adds to a file that has so many bytes. */
+async function append(path: string, bytes: Uint8Array, at: number): Promise<void> {
+  const file = await open(path, constants.O_WRONLY | (at === 0 ? constants.O_CREAT : 0), 0o600);
+  try {
+    if ((await file.stat()).size !== at) throw new Error(`another program has changed ${path}`);
+    for (let done = 0; done < bytes.length;) {
+      done += (await file.write(bytes, done, bytes.length - done, at + done)).bytesWritten;
+    }
+    await file.sync();
+  } finally {
+    await file.close();
+  }
+  if (at === 0) await sync(path.slice(0, path.lastIndexOf("/")));
+}
+
+/** Adds to a copy the bytes that its original has beyond it. */
+export async function extend(path: string, original: string): Promise<void> {
+  const [size, whole] = await Promise.all([path, original].map(sizeOf));
+  if (whole <= size) return;
+  const [rest, file] = [new Uint8Array(whole - size), await open(original, "r")];
+  const { bytesRead } = await file.read(rest, 0, rest.length, size).finally(() => file.close());
+  await append(path, rest.subarray(0, bytesRead), size);
+}
+
+async function shorten(path: string, size: number): Promise<void> {
+  if ((await lstat(path)).size < size) return;
+  await truncate(path, size);
+  await sync(path);
+}
+
 /** It ends a batch of long plans early. An office in either language must be able to hold all of it in memory. */
 const FULL_SIZE = 256 << 20;
 
@@ -55,20 +87,17 @@ export class BatchFile {
     return { saved: this.#saved, isExact: !this.#failure || (!this.#writing && !this.#isLong) };
   }
 
-  /** Writes the saved draws again if the file has been shortened or removed, as by a restore beside the office. */
+  /** Writes the saved draws again if the file or its spare has been shortened or removed, as by a restore. */
   async mend(): Promise<void> {
-    const size = this.#writing ? this.#size : await this.#sizeOnDisk();
-    if (size >= this.#size) return;
+    if (this.#writing) return;
+    const size = await sizeOf(this.path);
+    if (size >= this.#size) return this.folder.keepSpare(this.batch.claim, this.path);
     try {
       await this.folder.make();
       await this.#append(utf8(this.batch.first(this.#saved).lines(0)).subarray(size), size);
     } catch (error) {
       console.warn(`a batch's file has been shortened, and cannot be written again: ${(error as Error).message}`);
     }
-  }
-
-  async #sizeOnDisk(): Promise<number> {
-    return (await lstat(this.path).catch(() => ({ size: 0 }))).size;
   }
 
   async #write(): Promise<void> {
@@ -84,29 +113,18 @@ export class BatchFile {
   }
 
   async #append(bytes: Uint8Array, at: number): Promise<void> {
-    const file = await open(this.path, constants.O_WRONLY | (at === 0 ? constants.O_CREAT : 0), 0o600);
-    try {
-      if ((await file.stat()).size !== at) throw new Error(`another program has changed ${this.path}`);
-      for (let done = 0; done < bytes.length;) {
-        done += (await file.write(bytes, done, bytes.length - done, at + done)).bytesWritten;
-      }
-      await file.sync();
-    } finally {
-      await file.close();
-    }
-    if (at > 0) return;
-    await sync(this.path.slice(0, this.path.lastIndexOf("/")));
-    await this.folder.addSpare(this.batch.claim, this.path);
+    await append(this.path, bytes, at);
+    await this.folder.keepSpare(this.batch.claim, this.path);
   }
 
   /** Removes what a failed write has left, which needs no room on the disk. */
   async #takeBack(): Promise<void> {
+    const spare = this.folder.path("spare", this.batch.claim); // which has it too, if the write was only too slow
     if (this.#size === 0) {
-      await rm(this.folder.path("spare", this.batch.claim), { force: true });
+      await rm(spare, { force: true });
       return rm(this.path);
     }
-    if ((await lstat(this.path)).size < this.#size) return;
-    await truncate(this.path, this.#size);
-    await sync(this.path);
+    await shorten(this.path, this.#size);
+    if ((await sizeOf(spare)) > this.#size) await shorten(spare, this.#size);
   }
 }

@@ -5,20 +5,17 @@ import type { Organiser } from "../draw/organiser.js";
 import { malformed, TallyglassError, within } from "../errors.js";
 import { MINUTE } from "../registry/id.js";
 import { Batch } from "./batch.js";
-import { sync } from "./file.js";
+import { extend, sync } from "./file.js";
 import { type FolderLock, lockFolder } from "./lock.js";
 import { idOf } from "./parts.js";
 
 /** It also fits the names that programs give to a second copy of a file. */
 const NAME = /(\d{4})(\d\d)(\d\d)-(\d\d)(\d\d)-([0-9a-f]{40})/;
 
-/** How long a retired batch keeps its spare, and so how long copying the folder may take. */
-const SPARE_TIME = 7 * 24 * 60 * MINUTE;
-
-function claimIn(name: string): { claim: string; closes: number } | undefined {
+function claimIn(name: string): string | undefined {
   const [, year, month, day, hour, minute, digest] = NAME.exec(name) ?? [];
   const closes = Date.parse(`${year}-${month}-${day}T${hour}:${minute}Z`);
-  return digest && closes >= 0 ? { claim: toHex(u32(closes / MINUTE)) + digest, closes } : undefined;
+  return digest && closes >= 0 ? toHex(u32(closes / MINUTE)) + digest : undefined;
 }
 
 /** One file of a batch. A folder from a backup may have several, of any age. */
@@ -41,7 +38,7 @@ const namesIn = (dir: string) => readdir(dir).catch((error) => (isMissing(error)
 
 /**
  * A batch is in `waiting` until its ID has a final stamp, and in `done` from then on. A backup that runs meanwhile may
- * find it in neither, so its first file has a second name in `spare`, which outlasts the move.
+ * find it in neither, so it is also in `spare`, from its first sale and for good.
  */
 export class Folder {
   hold?: FolderLock;
@@ -68,14 +65,17 @@ export class Folder {
     this.hold = await lockFolder(this.dir, signal);
   }
 
-  /** Gives a batch's file its second name. No sale depends on that, since some file systems have no links. */
-  async addSpare(claim: string, path: string): Promise<void> {
+  /** Sees that a batch's spare is as long as the file at a path. No sale depends on that. */
+  async keepSpare(claim: string, path: string): Promise<void> {
+    const spare = this.path("spare", claim);
     try {
-      await mkdir(`${this.dir}/spare`, { recursive: true, mode: 0o700 });
-      await link(path, this.path("spare", claim));
+      if (await lstat(spare).then(() => false, isMissing)) {
+        await mkdir(`${this.dir}/spare`, { recursive: true, mode: 0o700 });
+        await link(path, spare).catch(() => {}); // which saves writing twice, where the file system has links
+      }
+      await extend(spare, path);
     } catch (error) {
-      const { code, message } = error as Error & { code?: string };
-      if (code !== "EEXIST") console.warn(`a backup that is made while the office runs may miss a batch: ${message}`);
+      console.warn(`a backup that is made while the office runs may miss a batch: ${(error as Error).message}`);
     }
   }
 
@@ -83,7 +83,7 @@ export class Folder {
   async waiting(): Promise<Map<string, string[]>> {
     const paths = new Map<string, string[]>();
     for (const name of await namesIn(`${this.dir}/waiting`)) {
-      const claim = claimIn(name)?.claim;
+      const claim = claimIn(name);
       if (claim) paths.set(claim, [...(paths.get(claim) ?? []), `${this.dir}/waiting/${name}`]);
     }
     return paths;
@@ -92,9 +92,10 @@ export class Folder {
   /** The batches that are waiting, and those of which only the spare is left. */
   async unretired(): Promise<Set<string>> {
     const claims = new Set((await this.waiting()).keys());
+    const retired = new Set(await namesIn(`${this.dir}/done`).catch(() => []));
     for (const name of await namesIn(`${this.dir}/spare`).catch(() => [])) {
-      const claim = claimIn(name)?.claim;
-      if (claim && (await lstat(this.path("done", claim)).then(() => false, isMissing))) claims.add(claim);
+      const claim = !retired.has(name.replace(/\.spare$/, "")) && claimIn(name);
+      if (claim) claims.add(claim);
     }
     return claims;
   }
@@ -157,7 +158,7 @@ export class Folder {
     const temporary = `${retired}.tmp`;
     try {
       if (await lstat(retired).then(() => false, isMissing)) {
-        await this.#dropOldSpares().catch(() => {});
+        await this.keepSpare(claim, path);
         await copyFile(path, temporary);
         await sync(temporary);
         await rename(temporary, retired);
@@ -165,17 +166,6 @@ export class Folder {
       for (const other of (await this.waiting()).get(claim) ?? []) await this.#drop(claim, other);
     } catch {
       await rm(temporary).catch(() => {});
-    }
-  }
-
-  async #dropOldSpares(): Promise<void> {
-    const limit = Date.now() - SPARE_TIME;
-    for (const name of (await namesIn(`${this.dir}/spare`)).sort()) {
-      const id = claimIn(name);
-      if (!id) continue;
-      if (id.closes > limit) return;
-      const retired = await lstat(this.path("done", id.claim)).catch(() => undefined);
-      if (retired && retired.mtimeMs < limit) await this.#drop(id.claim, `${this.dir}/spare/${name}`);
     }
   }
 

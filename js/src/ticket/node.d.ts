@@ -2,6 +2,7 @@
 declare module "node:fs/promises" {
   interface FileHandle {
     write(bytes: Uint8Array, offset: number, length: number, position: number): Promise<{ bytesWritten: number }>;
+    read(bytes: Uint8Array, offset: number, length: number, position: number): Promise<{ bytesRead: number }>;
     stat(): Promise<{ size: number }>;
     sync(): Promise<void>;
     close(): Promise<void>;

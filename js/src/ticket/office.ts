@@ -196,7 +196,7 @@ export class Office {
     this.#held.set(claim, held);
     if (copies[0].path !== this.#folder.path("done", claim)) {
       this.#await(held);
-      this.#run(() => this.#folder.addSpare(claim, copies[0].path));
+      this.#run(() => this.#folder.keepSpare(claim, copies[0].path));
     }
     this.#run((signal) => this.#register(held, signal));
     return held;
