@@ -9,54 +9,78 @@ import (
 )
 
 const (
-	// surveyTime is how long a silent server can hold up a check of the clock.
+	// surveyTime is how long a silent server can hold up a check of the clock that another has answered.
 	surveyTime = time.Second
-	// surveyLife is for how long one such check serves all callers.
+	// surveyLife is for how long one such check serves all callers, and so the longest that it can take.
 	surveyLife = 10 * time.Second
 )
 
 type survey struct {
-	mu    sync.Mutex
-	began time.Time
-	slow  time.Duration
+	mu     sync.Mutex
+	began  time.Time
+	result *surveyResult
+}
+
+type surveyResult struct {
+	done chan struct{} // closed once slow is set
+	slow time.Duration
 }
 
 // ClockLag returns how slow the servers' latest rounds prove this machine's clock to be, at least. It asks every
 // server, since [Client.Latest] takes the first round that is current by the clock, and a server that is behind has
-// one for a slow clock. It waits a second at most, and asks again only after ten.
+// one for a slow clock. It waits a second for all, or up to ten for the first, and asks again only after ten.
+// If ctx ends first, it has proved nothing, and returns 0.
 func (c *Client) ClockLag(ctx context.Context) time.Duration {
 	s := &c.survey
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	now := c.now().Round(0) // the wall clock, so that setting it back ends the last answer's life
-	if !now.Before(s.began) && now.Sub(s.began) < surveyLife {
-		return s.slow
+	if now.Before(s.began) || now.Sub(s.began) >= surveyLife {
+		s.began, s.result = now, &surveyResult{done: make(chan struct{})}
+		go c.runSurvey(context.WithoutCancel(ctx), s.result)
 	}
-	ctx, cancel := context.WithTimeout(purpose{oneOff: true}.attach(context.WithoutCancel(ctx)), surveyTime)
-	defer cancel()
-	proofs := make(chan time.Duration, len(c.servers))
-	for _, server := range c.servers {
-		go func() { proofs <- c.lagBy(ctx, server) }()
+	result := s.result
+	s.mu.Unlock()
+	select {
+	case <-result.done:
+		return result.slow
+	case <-ctx.Done():
+		return 0
 	}
-	s.began, s.slow = now, 0
-	for range c.servers {
-		s.slow = max(s.slow, <-proofs)
-	}
-	return s.slow
 }
 
-func (c *Client) lagBy(ctx context.Context, server string) time.Duration {
+func (c *Client) runSurvey(ctx context.Context, result *surveyResult) {
+	defer close(result.done)
+	ctx, cancel := context.WithTimeout(purpose{oneOff: true}.attach(ctx), surveyLife)
+	defer cancel()
+	end, proofs := time.Now().Add(surveyTime), make(chan time.Duration, len(c.servers))
+	for _, server := range c.servers {
+		go func() {
+			lag, isHeard := c.lagBy(ctx, server)
+			if isHeard {
+				time.AfterFunc(time.Until(end), cancel)
+			}
+			proofs <- lag
+		}()
+	}
+	for range c.servers {
+		result.slow = max(result.slow, <-proofs)
+	}
+}
+
+func (c *Client) lagBy(ctx context.Context, server string) (lag time.Duration, isHeard bool) {
 	body, err := c.request(ctx, http.MethodGet, server, "/v1/rounds/latest", maxRound)
 	came := c.now()
 	var doc claim
-	if err != nil || json.Unmarshal(body, &doc) != nil || doc.Round <= c.RoundAt(came) {
-		return 0 // only a round that is early needs verifying
+	if err != nil || json.Unmarshal(body, &doc) != nil {
+		return 0, false
+	} else if doc.Round <= c.RoundAt(came) {
+		return 0, true // only a round that is early needs verifying
 	} else if c.screenRound(ctx, server, 0, body) != nil {
-		return 0
+		return 0, false
 	}
 	round, err := c.chain.VerifyRound(body)
 	if err != nil {
-		return 0
+		return 0, false
 	}
-	return round.Due.Sub(came)
+	return round.Due.Sub(came), true
 }

@@ -52,7 +52,7 @@ func (k *Checker) Accept(ctx context.Context, t *draw.Ticket) error {
 // latestWait is short, since a ticket may close within seconds, and a client may wait for confirmations for ever.
 const latestWait = 2 * time.Second
 
-// clockLag also asks for the latest round, which has longer to come than the answers to the client's survey.
+// clockLag also asks for the latest round, since the client's survey may be ten seconds old.
 // A beacon that has halted, or has not begun, proves nothing about the clock.
 func (k *Checker) clockLag(ctx context.Context) (lag time.Duration) {
 	brief, cancel := context.WithTimeout(ctx, latestWait)

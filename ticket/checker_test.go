@@ -44,7 +44,7 @@ func TestABuyerWithASlowClockRefusesAClosedTicket(t *testing.T) {
 		batch := draw.NewOrganiser().NewBatch(n.Reader(), time.Now())
 		must(batch.Add(dice, nil, time.Now().Add(time.Minute)))
 		for latest, want := range map[uint64]error{2: nil, 3: nil, 4: draw.ErrClosed} {
-			for _, takes := range []time.Duration{time.Millisecond, 700 * time.Millisecond} {
+			for _, takes := range []time.Duration{time.Millisecond, 700 * time.Millisecond, 3 * time.Second} {
 				via := client.WithHTTPClient(&http.Client{Transport: mirror{n, latest, takes}})
 				buyer := NewChecker(must(client.New(n.Reader(), []string{"http://mirror.test"}, via)))
 				if err := buyer.Accept(t.Context(), batch.Ticket(0)); !errors.Is(err, want) {

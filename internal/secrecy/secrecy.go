@@ -58,7 +58,11 @@ func Check(ctx context.Context, b Beacon, round uint64) error {
 	if err := CheckClock(b.Chain(), round, proven); err != nil {
 		return fmt.Errorf("%w; round %d is out already, so check this machine's clock", err, latest.Number)
 	}
-	return checkSlowClock(b.Chain(), round, called, lagOf(ctx, b))
+	lag, err := lagOf(ctx, b)
+	if err != nil {
+		return err
+	}
+	return checkSlowClock(b.Chain(), round, called, lag)
 }
 
 // Next returns the first round that stays secret for a time. It reads the clock only after the servers have answered.
@@ -67,10 +71,14 @@ func Next(ctx context.Context, b Beacon, notice time.Duration) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	lag := max(time.Until(latest.Due), lagOf(ctx, b))
+	early := time.Until(latest.Due)
+	lag, err := lagOf(ctx, b)
+	if err != nil {
+		return 0, err
+	}
 	now := time.Now()
 	round := FirstAfter(b.Chain(), now.Add(notice))
-	return round, checkSlowClock(b.Chain(), round, now, lag)
+	return round, checkSlowClock(b.Chain(), round, now, max(early, lag))
 }
 
 func latestOf(ctx context.Context, b Beacon) (*beacon.Round, error) {
@@ -82,13 +90,13 @@ func latestOf(ctx context.Context, b Beacon) (*beacon.Round, error) {
 }
 
 // lagOf asks all of a client's servers. A user's own kind of beacon has only its latest round to give.
-func lagOf(ctx context.Context, b Beacon) time.Duration {
+func lagOf(ctx context.Context, b Beacon) (lag time.Duration, _ error) {
 	if c, ok := b.(interface {
 		ClockLag(context.Context) time.Duration
 	}); ok {
-		return c.ClockLag(ctx)
+		lag = c.ClockLag(ctx)
 	}
-	return 0
+	return lag, ctx.Err()
 }
 
 func checkSlowClock(chain *beacon.Chain, round uint64, t time.Time, lag time.Duration) error {

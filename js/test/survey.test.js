@@ -31,3 +31,14 @@ for (const [odd, lag] of [
     assert.equal(await new Client(chain, urls, { fetch }).clockLag(), lag);
   });
 }
+
+test("a server that takes over a second is heard if no other is, and a silent one is then given up", async (t) => {
+  t.mock.method(Date, "now", () => +chain.due(1) + 500);
+  t.mock.method(AbortSignal, "timeout", (time) => (time > 1000 ? new AbortController().signal : AbortSignal.abort()));
+  const urls = ["silent", "current"].map((kind) => `http://${kind}.test/`);
+  const orSilence = (address, { signal }) =>
+    String(address).includes("silent")
+      ? new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)))
+      : fetch(address);
+  assert.equal(await new Client(chain, urls, { fetch: orSilence }).clockLag(), 2 * chain.period - 500);
+});

@@ -67,7 +67,7 @@ const MOST_TILES = 8;
 const SETTLING = 250;
 /** How overdue a round may be before the one before it is stale. */
 const TOLERANCE = 3000;
-/** How long a silent server can hold up a check of the clock, and for how long one such check serves all callers. */
+/** How long a check of the clock waits for all servers, and how long it waits for the first and serves all callers. */
 const [SURVEY_TIME, SURVEY_LIFE] = [1000, 10_000];
 /** How long before a round is due the client prepares for it. */
 const LEAD = 20_000;
@@ -476,15 +476,21 @@ export class Client {
   /**
    * How many milliseconds slow the servers' latest rounds prove the clock to be, at least. It asks every server, since
    * `latest` takes the first round that is current by the clock, and a server that is behind has one for a slow clock.
-   * It waits a second at most, and asks again only after ten.
+   * It waits a second for all, or up to ten for the first, and asks again only after ten.
    */
   async clockLag({ signal }: CallOptions = {}): Promise<number> {
     const began = this.#servers.now();
     if (!this.#survey || began < this.#survey.began || began - this.#survey.began >= SURVEY_LIFE) {
-      const proofs = this.#servers.urls.map((_, mirror) => {
-        const over = AbortSignal.timeout(SURVEY_TIME);
-        return orAbort(this.#lagBy(this.#servers.getter(mirror, over)), over).catch(() => 0);
-      });
+      const [brief, long] = [AbortSignal.timeout(SURVEY_TIME), AbortSignal.timeout(SURVEY_LIFE)];
+      const over = new AbortController();
+      const endWith = (limit: AbortSignal) => (limit.aborted ? over.abort() : (limit.onabort = () => over.abort()));
+      endWith(long);
+      const hear = async (mirror: number) => {
+        const lag = await orAbort(this.#lagBy(this.#servers.getter(mirror, over.signal)), over.signal);
+        endWith(brief);
+        return lag;
+      };
+      const proofs = this.#servers.urls.map((_, mirror) => hear(mirror).catch(() => 0));
       this.#survey = { began, slow: Promise.all(proofs).then((lags) => Math.max(...lags)) };
     }
     return orAbort(this.#survey.slow, signal);

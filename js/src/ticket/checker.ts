@@ -112,7 +112,7 @@ export class Checker {
   }
 
   /**
-   * Also asks for the latest round, which has longer to come than the answers to the client's survey.
+   * Also asks for the latest round, since the client's survey may be ten seconds old.
    * A beacon that has halted, or has not begun, proves nothing about the clock.
    */
   async #clockLag(signal?: AbortSignal): Promise<number> {
