@@ -9,15 +9,23 @@ import (
 	"tallyglass.example/tallyglass/draw"
 )
 
+func betIn(w row) string {
+	if len(w.cells) == 1 {
+		return w.cells[0]
+	}
+	return strings.Join(filter(w.cells, isFilled), " ")
+}
+
 func (r *reading) betsIn(rows []row) []Entry {
 	lotto, bets, spare := NewLotto(r.game), make([]Entry, 0, len(rows)), make([]int64, 0, 32)
 	// Two bets look the same only if their tickets do, so whole lines are kept just for the tickets that repeat.
 	tickets, lines := make(map[string]int, len(rows)), map[string]bool{}
+	doubt := func(string) error { return nil }
+	if lotto.least < lotto.most && !r.former {
+		doubt = lotto.kenoDoubts(rows)
+	}
 	for _, w := range rows {
-		name := w.cells[0]
-		if len(w.cells) > 1 {
-			name = strings.Join(filter(w.cells, isFilled), " ")
-		}
+		name := betIn(w)
 		unfit := draw.CheckText(name)
 		if unfit == nil && isFormula(name) {
 			unfit = errors.New("begins as a spreadsheet's formula does")
@@ -29,6 +37,9 @@ func (r *reading) betsIn(rows []row) []Entry {
 		line := keysOf(name, false)[0]
 		ticket := keysOf(TicketOf(line), true)[0]
 		_, fault := lotto.read(spare, name)
+		if fault == nil {
+			fault = doubt(name)
+		}
 		kind, keeping, earlier := "bet", "the game's rules allow it", tickets[ticket]
 		if earlier == 0 {
 			tickets[ticket] = w.number

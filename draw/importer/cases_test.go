@@ -326,6 +326,12 @@ func addGames(add adder) {
 	add("bad bets.txt", "Ticket Numbers\nT1 1 2 3 1\nt1 4 5 6 1\nT2 1 2 3\nT3 1 2 3 4 1\nT4 1 1 2 1\nT5 1 2 10 1\nT6 1 2 3 3\nT7 1 2 x 1\n=T 1 2 3 1\n",
 		"? header 1, bet 3, bet 4, bet 5, bet 6, bet 7, bet 8, bet 9, name 10", lotto)
 	add("a bet twice.txt", "T1 1 2 3 1\nT1 1 2 3 1\n", "? bet 2", lotto, Answers{Rest: "keep"})
+	ofEighty := game(drum(20, 1, 80, true))
+	add("a keno's stakes.csv", "Ticket,Stake,N1,N2\nK1,2,3,11\nK2,10,5,9\n", "? header 1, bet 2, bet 3", ofEighty)
+	add("a keno's total.csv", "K1,3,11\nK2,5,9\nYhteensä,2\n", "? bet 3", ofEighty)
+	add("a keno's dates.csv", "K1,9/1/27,3,11\n", "? bet 1", ofEighty)
+	add("a keno's bet with no ticket.txt", "K1 3 11\n12 30\nK3 5 9\n", "? bet 2", ofEighty)
+	add("a sound keno.csv", "Ticket,N1,N2,N3\n1,3,11, 4\n2,5,,\n", "1,3,11, 4 1, 2,5,, 1 | header 1", ofEighty, Answers{Rest: "drop"})
 	add("keno.txt", "T1 80\nT2 1 2 3 4\nT3\n", "? bet 3", game(drum(20, 1, 80, true)))
 	add("digits.txt", "T1 0 0 7\n", "T1 0 0 7 1", draw.Rules{Method: draw.Integers, Count: 3, Range: &draw.Range{Max: 9}})
 	add("bets.xlsx", workbook("A", sheet("T1,1,2,3,1")), "T1 1 2 3 1 1", lotto)

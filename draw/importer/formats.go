@@ -18,6 +18,7 @@ type style struct {
 	zeros  int
 	// A format such as ;;; or #,##0, does not show a number, or a text, as it is read.
 	masksNumber, masksText bool
+	unit                   string // the letters that it adds to a number
 }
 
 const maxFormat = 255
@@ -46,6 +47,9 @@ func styleOf(format string) style {
 	}
 	s := styleOfNumbers(sections[0])
 	s.masksNumber, s.masksText = format != "" && masksNumber(sections, s), masksText(sections)
+	if s.look != date {
+		s.unit = unitIn(sections[0])
+	}
 	return s
 }
 

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
 )
 
@@ -47,6 +48,8 @@ type Result struct {
 	Reading     Answers     `json:"reading"`
 	Description string      `json:"description"`
 	Layout      draw.Layout `json:"layout"` // of the plain list
+
+	cells beacon.Hash // zero if the file holds only its list
 }
 
 // plain spells out a default, which tells a checker that the organiser's own file may be another.
@@ -100,6 +103,10 @@ func importBy(former bool, source Source, answers Answers, game draw.Rules) (*Re
 		return nil, errEmpty
 	}
 	slices.SortStableFunc(r.LeftOut, func(a, b LeftOut) int { return a.Row - b.Row })
+	result.Layout.Source = result.cells
+	if isWorkbook(source.Data) {
+		result.Layout.Source = sourceOfWorkbook(source.Data)
+	}
 	return result, nil
 }
 
@@ -124,7 +131,7 @@ func (r *reading) read(rows []row, isTable bool) error {
 	if isOfBets(r.game) {
 		r.applyFormats(rows, func(int) bool { return true }, -1)
 		r.Entrants, r.Description = r.betsIn(rows), "a bet on each row"
-		r.bindSource(rows, false)
+		r.hashCells(rows, false)
 		r.noteUnseen(upTo(slices.Max(each(rows, func(w row) int { return len(w.cells) }))))
 		return nil
 	}
@@ -135,7 +142,7 @@ func (r *reading) read(rows []row, isTable bool) error {
 	r.Columns, r.Description = c.titles, c.describe()
 	r.applyFormats(c.body, func(i int) bool { return slices.Contains(c.names, i) }, c.tickets)
 	r.Entrants, err = r.entrantsIn(c)
-	r.bindSource(rows, c.leavesCellsOut())
+	r.hashCells(rows, c.leavesCellsOut())
 	r.noteUnseen(c.where(func(i int) bool { return !c.isFree(i) }))
 	return err
 }

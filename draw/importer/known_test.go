@@ -28,12 +28,11 @@ func TestAPlanDoesNotConfirmAGuessAtAPrivateColumn(t *testing.T) {
 	}
 }
 
-func TestAnAddedRowOfFormulasDoesNotPass(t *testing.T) {
-	if known.Bug(t, "XL1", "passes for the plan's") {
+func TestARowInWhiteIsNotDrawnUnasked(t *testing.T) {
+	if known.Bug(t, "XL1", "drawn unasked") {
 		return
 	}
-	rows := sheet("Name", "Ann", "Bo")
-	if passes(workbook("A", rows+`<row><c><f>"Zed"</f></c></row>`), workbook("A", rows), Answers{}) {
-		t.Error("a workbook with one more row passes for the plan's")
+	if r := must(Import(Source{"a.xlsx", []byte(withWhiteRow())}, Answers{}, draw.Rules{})); r.File() != nil {
+		t.Error("a row that nobody can see is drawn unasked")
 	}
 }

@@ -58,12 +58,26 @@ func markOf(r rune) rune {
 	return -1
 }
 
+// unitIn returns the letters that a section adds, without a plural's s.
+func unitIn(section []string) string {
+	var text string
+	for _, token := range section {
+		if found := ornament.FindStringSubmatch(token); found != nil {
+			text += found[1] + found[2]
+		} else if !strings.EqualFold(token, "general") {
+			text += literalOf(token)
+		}
+	}
+	return strings.TrimSuffix(string(filter([]rune(text), unicode.IsLetter)), "s")
+}
+
 // masksNumber takes the style that the first section gives.
 func masksNumber(sections [][]string, first style) bool {
 	sections = sections[:min(3, len(sections))]
 	if slices.ContainsFunc(slices.Concat(sections...), condition.MatchString) { // any section may then apply
-		return first.around != nil ||
-			slices.ContainsFunc(sections, func(s []string) bool { return alteredNumber.MatchString(outline(s, false)) })
+		return first.around != nil || slices.ContainsFunc(sections, func(s []string) bool {
+			return alteredNumber.MatchString(outline(s, false)) || unitIn(s) != unitIn(sections[0])
+		})
 	}
 	// A zero may be shown as a dash or as nothing, but not as another number.
 	return slices.ContainsFunc(sections[1:], func(s []string) bool { return strings.Contains(outline(s, false), "9") }) ||

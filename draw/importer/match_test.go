@@ -49,6 +49,26 @@ func TestAPlanBindsTheColumnsAndSheetsThatAreLeftOut(t *testing.T) {
 	}
 }
 
+func withWhiteRow() string {
+	const styles = `<fonts><font/><font><color rgb="FFFFFFFF"/></font></fonts><cellXfs><xf/><xf fontId="1"/></cellXfs>`
+	return workbookWith(styles, "A", strings.Replace(sheet("Name", "Ann", "Bo", "Cy"), `"A3"`, `"A3" s="1"`, 1))
+}
+
+func TestAWorkbookThatLooksDifferentDoesNotPass(t *testing.T) {
+	for change, file := range map[string]string{
+		"a hidden row":      names(`r="3"`, `r="3" hidden="1"`),
+		"a row in white":    withWhiteRow(),
+		"a row of formulas": workbook("A", sheet("Name", "Ann", "Bo", "Cy")+`<row><c><f>"Zed"</f></c></row>`),
+	} {
+		if passes(file, names(), Answers{}) {
+			t.Errorf("the plan's workbook passes with %s", change)
+		}
+	}
+	if !passes(names(), names(), Answers{}) || !passes("Name\nAnn\nBo\nCy\n", names(), Answers{}) {
+		t.Error("the plan's own workbook, or its list, does not pass")
+	}
+}
+
 // Each file is also a sound list of teams, so no importer can tell that the row is a heading or a sum.
 func TestARowThatLooksLikeAnEntrantIsShownAndCanBeLeftOut(t *testing.T) {
 	for file, row := range map[string]Entry{"name\nMorning Shift\n" + seven: {2, "Morning Shift", 1}, drawn + "Nord Seite,5\n": {10, "Nord Seite", 5}} {

@@ -16,6 +16,7 @@ type grid struct {
 	shown, stored             []row
 	looks                     looks
 	codes                     map[[2]int]string // how some numbers are shown, which only a name takes on
+	units                     map[[2]int]string // the letters that formats add to numbers
 	hiddenRows, hiddenColumns map[int]bool
 }
 
@@ -33,7 +34,7 @@ type cell struct {
 	number, column int // its row is 0 if it does not say
 	shown, stored  string
 	look           look
-	code           string
+	code, unit     string
 	inline         []byte
 	formula        *string
 }
@@ -64,7 +65,7 @@ func (e element) isHidden(size string) bool {
 
 func (b *book) readGrid(t tab) (grid, error) {
 	g := gridReader{book: b, grid: grid{tab: t, looks: looks{}, hiddenRows: map[int]bool{}, hiddenColumns: map[int]bool{}}}
-	g.codes = map[[2]int]string{}
+	g.codes, g.units = map[[2]int]string{}, map[[2]int]string{}
 	lastHidden := 0
 	err := b.walk(t.part, func(e element) error {
 		switch {
@@ -138,7 +139,7 @@ func (b *book) fill(c *cell, e element) (isSound bool) {
 		c.shown = strings.Replace(midnight.ReplaceAllString(value, ""), "T", " ", 1)
 	case kind == "" || kind == "n":
 		c.shown = s.show(value, b.from1904)
-		c.code = s.code(c.shown)
+		c.code, c.unit = s.code(c.shown), s.unit
 	}
 	isMasked := s.masksNumber
 	if kind == "s" || kind == "str" || kind == "inlineStr" {
@@ -187,6 +188,9 @@ func (g *gridReader) endRow(e element) error {
 		}
 		if c.code != "" {
 			g.codes[[2]int{number, c.column - 1}] = c.code
+		}
+		if c.unit != "" {
+			g.units[[2]int{number, c.column - 1}] = c.unit
 		}
 		shown[c.column-1], stored[c.column-1] = c.shown, c.stored
 	}

@@ -16,7 +16,23 @@ import (
 // IsBoundBy reports whether a plan binds all that a file holds, given that [Match] has found its list in it.
 // If not, the file has been changed since, and must not be called the draw's.
 func (r *Result) IsBoundBy(plan *draw.Plan) bool {
-	return r.Layout.Source == beacon.Hash{} || r.Layout.Source == plan.Entrants.Source
+	source := plan.Entrants.Source
+	if source == r.Layout.Source || source == r.cells {
+		return true
+	}
+	// A workbook can hide a row, or seem to have another, in more ways than can be looked for.
+	return r.cells == beacon.Hash{} && !(isOfWorkbook(source) && isOfWorkbook(r.Layout.Source))
+}
+
+// workbookMark begins the source of a workbook. Earlier releases bound only its cells, like those of a text.
+const workbookMark = "xlsx"
+
+func isOfWorkbook(source beacon.Hash) bool { return string(source[:len(workbookMark)]) == workbookMark }
+
+func sourceOfWorkbook(file []byte) beacon.Hash {
+	source := sha256.Sum256(append([]byte(curve.Domain+"workbook\x00"), file...))
+	copy(source[:], workbookMark)
+	return source
 }
 
 // isSyntax reports whether a row can name nobody.
@@ -36,9 +52,9 @@ func (c *columns) leavesCellsOut() bool {
 	})
 }
 
-// bindSource hashes the cells of a file that holds more than its list. Any other plan does without the field,
+// hashCells is for a file that holds more than its list. The plan of any other text does without a source,
 // so that older checkers take it. The entrants' own cells keep the rest from being guessed one by one.
-func (r *reading) bindSource(rows []row, leavesCellsOut bool) {
+func (r *reading) hashCells(rows []row, leavesCellsOut bool) {
 	if !leavesCellsOut && r.elsewhere == nil && count(r.LeftOut, isSyntax) == len(r.LeftOut) {
 		return
 	}
@@ -59,5 +75,5 @@ func (r *reading) bindSource(rows []row, leavesCellsOut bool) {
 		text.WriteByte('\n')
 	}
 	text.Flush()
-	hash.Sum(r.Layout.Source[:0])
+	hash.Sum(r.cells[:0])
 }

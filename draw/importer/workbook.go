@@ -58,9 +58,10 @@ func (r *reading) lacksValue(w row, columns []int) bool {
 
 // applyFormats gives each name its code. A row counts as hidden if a format disguises its name or its tickets.
 func (r *reading) applyFormats(rows []row, isName func(column int) bool, tickets int) {
-	if len(r.codes)+len(r.looks) == 0 {
+	if len(r.codes)+len(r.looks)+len(r.units) == 0 {
 		return
 	}
+	r.noteOddUnits(rows, tickets)
 	disguises := masked
 	if r.former {
 		disguises |= date // which those rules read as its number
@@ -82,6 +83,21 @@ func (r *reading) applyFormats(rows []row, isName func(column int) bool, tickets
 			if isDisguised {
 				r.disguised[w.number] = true
 			}
+		}
+	}
+}
+
+// noteOddUnits finds tickets that are shown in another unit than most. Any word may mean "thousand", but one that all
+// rows share changes nobody's chances.
+func (r *reading) noteOddUnits(rows []row, tickets int) {
+	rows = filter(rows, func(w row) bool { return 0 <= tickets && tickets < len(w.cells) && w.cells[tickets] != "" })
+	counts := map[string]int{}
+	for _, w := range rows {
+		counts[r.units[[2]int{w.number, tickets}]]++
+	}
+	for _, w := range rows {
+		if 2*counts[r.units[[2]int{w.number, tickets}]] <= len(rows) {
+			r.disguised[w.number] = true
 		}
 	}
 }

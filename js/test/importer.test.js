@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import test from "node:test";
 import { strFromU8, strToU8, unzipSync, zipSync } from "fflate";
 import { inspectEntry, List, proveAll } from "../dist/draw/index.js";
+import { layoutHash } from "../dist/draw/plan.js";
 import { importList, isBoundBy, Lotto, matchImport, MAX_BYTES, withAnswer } from "../dist/importer/index.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../docs/vectors/imports.json", import.meta.url)));
@@ -75,6 +76,22 @@ test("a released plan is found in its file", async () => {
       assert.ok(found && isBoundBy(found, { entrants }), name);
     }
   }
+});
+
+test("a workbook with a row hidden since does not pass, unless its plan is of an earlier release", async () => {
+  const { name, base64 } = vectors.find(({ name }) => name === "a hidden row that counts.xlsx");
+  const hidden = { name, bytes: Buffer.from(base64, "base64") };
+  const [parts, sheet] = [unzipSync(hidden.bytes), "xl/worksheets/sheet1.xml"];
+  parts[sheet] = strToU8(strFromU8(parts[sheet]).replace(' hidden="true"', ""));
+  const own = { name, bytes: zipSync(parts) };
+  const imported = await importList(own);
+  const rules = rulesOf(imported);
+  const passes = async (file, by) => isBoundBy(await matchImport(file, rules, by), by);
+  for (const by of [rules, { layout: Buffer.from(layoutHash(imported.layout)).toString("hex") }])
+    assert.deepEqual([await passes(own, by), await passes(hidden, by)], [true, false]);
+  const earlier = { ...imported.layout, source: undefined };
+  for (const by of [{ entrants: earlier }, { layout: Buffer.from(layoutHash(earlier)).toString("hex") }])
+    assert.ok(await passes(hidden, by));
 });
 
 test("cells that share a long text are refused", async () => {

@@ -1,16 +1,18 @@
 // Checks bets against the rules of their game.
 import { unprintable } from "../draw/text.js";
 import { keysOf } from "./cells.js";
+import { betIn, kenoDoubts } from "./keno.js";
 import { Lotto, ticketOf } from "./lotto.js";
 import type { Entry, Reading, Row } from "./reading.js";
 
 export function betsIn(rows: Row[], r: Reading): Entry[] {
   const lotto = new Lotto(r.game);
   const [tickets, lines] = [new Map<string, number>(), new Map<string, number>()];
+  const doubt = lotto.isKeno && !r.former ? kenoDoubts(lotto, rows) : undefined;
   const bets: Entry[] = [];
   for (const row of rows) {
     if (r.drops(row) || r.lacksValue(row, [...row.cells.keys()])) continue;
-    const name = row.cells.filter(Boolean).join(" ");
+    const name = betIn(row);
     const unfit = unprintable(name) ?? (/^[=+@-]/.test(name) ? "begins as a spreadsheet's formula does" : undefined);
     if (unfit) {
       r.admits(row, "name", `the bet ${unfit}`);
@@ -19,7 +21,7 @@ export function betsIn(rows: Row[], r: Reading): Entry[] {
     const [line] = keysOf(name, false);
     const [key] = keysOf(ticketOf(line), true);
     const [same, first] = [lines.get(line), tickets.get(key)];
-    const fault = first ? `its ticket is on row ${first} too` : lotto.faultOf(name);
+    const fault = first ? `its ticket is on row ${first} too` : (lotto.faultOf(name) ?? doubt?.(name));
     if (!first) tickets.set(key, row.number);
     const isHeader = row === rows[0] && !lotto.wordsOf(name).some((word) => /^\d+$/.test(word));
     const [kind, why] = isHeader ? ["header", "it has no numbers, and may be a header"] : ["bet", fault!];

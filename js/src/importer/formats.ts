@@ -1,7 +1,7 @@
 // Shows a workbook's numbers. It does so alike in every country, since a plan binds the names that come of it.
 import { tidy } from "./cells.js";
 import { DATE } from "./looks.js";
-import { DATE_TOKEN, literalOf, masksNumber, masksText, QUANTITY } from "./masks.js";
+import { DATE_TOKEN, literalOf, masksNumber, masksText, QUANTITY, unitIn } from "./masks.js";
 
 export interface Style {
   readonly look: number;
@@ -11,6 +11,8 @@ export interface Style {
   /** A format such as ;;; or #,##0, does not show a number, or a text, as it is read. */
   readonly masksNumber?: boolean;
   readonly masksText?: boolean;
+  /** The letters that it adds to a number. */
+  readonly unit?: string;
 }
 
 const MAX_FORMAT = 255;
@@ -26,7 +28,8 @@ export function styleOf(format: string): Style {
   }
   const style = styleOfNumbers(sections[0]);
   const first = { isCode: !!style.around, isDate: style.look === DATE };
-  return { ...style, masksNumber: masksNumber(sections, first), masksText: masksText(sections) };
+  const unit = first.isDate ? "" : unitIn(sections[0]);
+  return { ...style, masksNumber: masksNumber(sections, first), masksText: masksText(sections), unit };
 }
 
 function styleOfNumbers(tokens: string[]): Style {

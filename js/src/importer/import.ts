@@ -16,7 +16,7 @@ import {
   type Row,
   type Source,
 } from "./reading.js";
-import { sourceHash } from "./source.js";
+import { cellsHash, sourceOfWorkbook } from "./source.js";
 import { MAX_BYTES, readText, textIn } from "./table.js";
 import { applyFormats, isWorkbook, noteUnseen, readSheet } from "./workbook.js";
 
@@ -26,6 +26,8 @@ export interface Imported {
   /** The plain list. `new List(file, layout)` is what a plan binds. */
   readonly file?: Uint8Array;
   readonly layout: Layout;
+  /** The hash of all the file's cells, if it holds more than its list. */
+  readonly cells?: string;
   readonly entrants: readonly Readonly<Entry>[];
   readonly leftOut: readonly LeftOut[];
   /** The rows that were in doubt and count. */
@@ -104,13 +106,16 @@ export function importBy(former: boolean, source: Source, answers: Answers, game
     columns
       ? [...columns.names, columns.tickets, columns.seed].includes(i)
       : rows!.some(({ cells }) => i < cells.length);
+  const cells = isSettled ? cellsHash(rows!, columns, r) : undefined;
+  const isBook = typeof source !== "string" && isWorkbook(source.bytes);
   return {
     doubts: r.doubts,
     file: isSettled ? fileOf(entrants, isBets) : undefined,
     layout: layoutOf({
       ...(isBets ? { format: "text" } : PLAIN),
-      source: isSettled ? sourceHash(rows!, columns, r) : undefined,
+      source: isSettled && isBook ? sourceOfWorkbook(source.bytes) : cells,
     }),
+    cells,
     entrants,
     hidden: noteUnseen(r, isUsed), // after the hash, which the rows that it records must not change
     kept: r.kept,

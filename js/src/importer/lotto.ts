@@ -16,7 +16,7 @@ export interface PrizeClass {
   readonly marked: number;
 }
 
-const firstWord = (bet: string) => bet.split(/[ ,;|]/, 1)[0];
+export const firstWord = (bet: string) => bet.split(/[ ,;|]/, 1)[0];
 
 export const ticketOf = (bet: string) => firstWord(bet).replace(/^[":]+|[":]+$/g, "");
 
@@ -32,6 +32,11 @@ export class Lotto {
     this.#between = drums.some((drum) => drum.min < 0) ? /[ ,;|+/:"]+/ : /[ ,;|+/:"-]+/;
     this.#most = drums.reduce((sum, drum) => sum + drum.count, 0);
     this.#least = drums.length === 1 && drums[0].distinct && this.#most >= KENO ? 1 : this.#most;
+  }
+
+  /** @internal */
+  get isKeno(): boolean {
+    return this.#least < this.#most;
   }
 
   /** All that follows a bet's ticket. */
@@ -68,6 +73,6 @@ export class Lotto {
         left.splice(0, count).filter((number, i) => (distinct ? drawn[d].includes(number) : drawn[d][i] === number))
           .length,
     );
-    return { name: right.join("+") + (this.#least < this.#most ? `/${marked}` : ""), right, marked };
+    return { name: right.join("+") + (this.isKeno ? `/${marked}` : ""), right, marked };
   }
 }

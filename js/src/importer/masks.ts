@@ -48,11 +48,21 @@ function outline(section: string[], isCode = false): string {
   return marks.join("");
 }
 
+/** The letters that a section adds, without a plural's s. */
+export function unitIn(section: string[]): string {
+  const texts = section.map((token) => {
+    const found = ORNAMENT.exec(token);
+    return found ? (found[1] ?? found[2]) : /^general$/i.test(token) ? "" : literalOf(token);
+  });
+  return texts.join("").replace(/\P{L}/gu, "").replace(/s$/, "");
+}
+
 /** It takes what the first section makes of a number. */
 export function masksNumber(all: string[][], { isCode, isDate }: { isCode: boolean; isDate: boolean }): boolean {
   const sections = all.slice(0, 3);
   if (sections.flat().some((token) => CONDITION.test(token))) {
-    return isCode || sections.some((section) => ALTERED_NUMBER.test(outline(section))); // any section may then apply
+    const alters = (section: string[]) => ALTERED_NUMBER.test(outline(section)) || unitIn(section) !== unitIn(all[0]);
+    return isCode || sections.some(alters); // any section may then apply
   }
   // A zero may be shown as a dash or as nothing, but not as another number.
   if (sections.slice(1).some((section) => outline(section).includes("9"))) return true;

@@ -8,6 +8,7 @@ import type { Claim } from "../registry/claim.js";
 import { EDGE } from "./edges.js";
 import { importBy, type Imported, isOfBets } from "./import.js";
 import { type Answers, NONE, type Source, withAnswer } from "./reading.js";
+import { isOfWorkbook } from "./source.js";
 
 /** The search ends after so many imports, or so many bytes in all, which take a few seconds. */
 const [MOST_TRIES, MOST_BYTES, LEAST_TRIES] = [3000, 30_000_000, 12];
@@ -112,8 +113,11 @@ export async function matchImport(source: Source, rules: Rules, by = rules as Bi
  * Whether a plan or a claim binds all that a file holds, given that `matchImport` has found its list in it. If not, the
  * file has been changed since, and must not be called the draw's.
  */
-export function isBoundBy({ layout }: Imported, by: Pick<Plan, "entrants"> | Pick<Claim, "layout">): boolean {
-  return (
-    !layout.source || ("layout" in by ? toHex(layoutHash(layout)) === by.layout : layout.source === by.entrants?.source)
-  );
+export function isBoundBy({ layout, cells }: Imported, by: Pick<Plan, "entrants"> | Pick<Claim, "layout">): boolean {
+  const binds = (source?: string) =>
+    "layout" in by ? toHex(layoutHash({ ...layout, source })) === by.layout : source === by.entrants?.source;
+  if (binds(layout.source) || binds(cells)) return true;
+  // A workbook can hide a row, or seem to have another, in more ways than can be looked for. A claim does not show
+  // what kind of file it binds.
+  return !cells && !(isOfWorkbook(layout.source) && ("layout" in by || isOfWorkbook(by.entrants?.source)));
 }

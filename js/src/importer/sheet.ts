@@ -16,6 +16,8 @@ export interface Grid extends Tab {
   readonly looks: Looks;
   /** How some numbers are shown, by their row and then their column. Only a name takes that on. */
   readonly codes: Map<number, Map<number, string>>;
+  /** Likewise, the letters that formats add to numbers. */
+  readonly units: Map<number, Map<number, string>>;
 }
 
 /** What is inside a cell's tag. */
@@ -29,6 +31,7 @@ interface Cell {
   shown: string;
   stored: string;
   code: string;
+  unit: string;
   look: number;
 }
 
@@ -45,7 +48,7 @@ const isHidden = (e: Element, size: string) => e.is("hidden") || /^0($|\.)/.test
 
 function cellOf(book: Book, e: Element, { value: written = "", inline = "", formula }: Contents): Cell {
   const [style, kind, value] = [itemAt(book.styles, e.get("s")) ?? { look: 0 }, e.get("t"), tidy(written)];
-  const cell = { stored: value, shown: value, code: "", look: style.look };
+  const cell = { stored: value, shown: value, code: "", unit: "", look: style.look };
   if (kind === "inlineStr" && inline) cell.shown = cell.stored = tidy(unescaped(inline));
   else if (!value) cell.shown = tidy(unescaped(inline));
   else if (kind === "s") {
@@ -58,6 +61,7 @@ function cellOf(book: Book, e: Element, { value: written = "", inline = "", form
   else if (kind === "" || kind === "n") {
     cell.shown = show(style, value, book.from1904);
     cell.code = codeOf(style, cell.shown);
+    cell.unit = style.unit ?? "";
   }
   const isText = ["s", "str", "inlineStr"].includes(kind);
   if (isText) cell.look &= ~DATE;
@@ -71,7 +75,7 @@ function cellOf(book: Book, e: Element, { value: written = "", inline = "", form
 }
 
 export function readGrid(book: Book, tab: Tab): Grid {
-  const grid: Grid = { ...tab, shown: [], stored: [], looks: new Looks(), codes: new Map() };
+  const grid: Grid = { ...tab, shown: [], stored: [], looks: new Looks(), codes: new Map(), units: new Map() };
   let [number, column, widest, lastHidden] = [0, 0, 0, 0];
   let [row, next] = [[] as { cell: Cell; said: number; column: number }[], {} as Contents];
 
@@ -96,6 +100,7 @@ export function readGrid(book: Book, tab: Tab): Grid {
     for (const { cell, said, column } of cells) {
       check(!shown[column - 1] && (said === 0 || said === number), UNSOUND);
       if (cell.code) grid.codes.set(number, (grid.codes.get(number) ?? new Map()).set(column - 1, cell.code));
+      if (cell.unit) grid.units.set(number, (grid.units.get(number) ?? new Map()).set(column - 1, cell.unit));
       grid.looks.add(number, column - 1, cell.look);
       [shown[column - 1], stored[column - 1]] = [cell.shown, cell.stored];
     }

@@ -35,10 +35,22 @@ export function readSheet(bytes: Uint8Array, r: Reading): Row[] | undefined {
 const showsTickets = (code: string, cell: string) =>
   ONE_NUMBER.test(code) && numberIn(code.replace(/\D/g, "")) === numberIn(cell, ".");
 
+/**
+ * The rows whose tickets are shown in another unit than most. Any word may mean "thousand", but one that all rows share
+ * changes nobody's chances.
+ */
+function inOddUnits(all: Row[], { units }: Grid, tickets: number): Row[] {
+  const [rows, counts] = [all.filter(({ cells }) => cells[tickets]), new Map<string | undefined, number>()];
+  const unitOf = ({ number }: Row) => units.get(number)?.get(tickets);
+  for (const row of rows) counts.set(unitOf(row), (counts.get(unitOf(row)) ?? 0) + 1);
+  return rows.filter((row) => 2 * counts.get(unitOf(row))! <= rows.length);
+}
+
 /** Gives each name its code. A row counts as hidden if a format disguises its name or its tickets. */
 export function applyFormats(rows: Row[], r: Reading, names?: number[], tickets = -1): Row[] {
   const { grid } = r;
   if (!grid) return rows;
+  for (const { number } of inOddUnits(rows, grid, tickets)) r.disguised.add(number);
   const disguises = r.former ? MASKED | DATE : MASKED; // those rules read a date as its number
   const shown = (row: Row, cell: string, i: number) => {
     const [code, isName] = [grid.codes.get(row.number)?.get(i), names?.includes(i) ?? true];
