@@ -30,7 +30,7 @@ func ReadFile(path string) ([]byte, error) {
 // ReadPublicFile is [ReadFile] for a file that is passed around, and so must hold no secret.
 func ReadPublicFile(path string) ([]byte, error) {
 	data, err := ReadFile(path)
-	if bytes.Contains(data, []byte(secretPrefix)) {
+	if HasSecret(data) {
 		return nil, fmt.Errorf("%s is a secret key, which must stay with its operator; use the public file beside it", path)
 	}
 	return data, err
@@ -44,3 +44,6 @@ func Indented(v any) []byte {
 	}
 	return append(data, '\n')
 }
+
+// HasSecret reports whether a secret key of any kind is among some bytes.
+func HasSecret(data []byte) bool { return bytes.Contains(data, []byte(secretPrefix)) }

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
@@ -78,7 +79,7 @@ func Read(file string) (Seeds, error) {
 type contents struct {
 	seeds Seeds
 	label string
-	// strays are the names of the keys in folders that are not called "keys".
+	// strays are the names of the files that are in no key folder, or hold some other secret.
 	strays []string
 }
 
@@ -119,11 +120,17 @@ func read(file string) (contents, error) {
 				homes[home] = Seeds{}
 			}
 			homes[home][folder], saved.label = saved.seeds[folder], header.PAXRecords[labelRecord]
-		} else if path.Base(name) == "secret.key" && !halfMade.MatchString(name) {
+		} else if header.Size > 0 && isStray(name, archive) {
 			saved.strays = append(saved.strays, name)
 		}
 	}
 	return contents{}, fmt.Errorf("%s is damaged, or is no backup of node keys", file)
+}
+
+func isStray(name string, file io.Reader) bool {
+	content, _ := io.ReadAll(file) // one that is cut short ends the archive too
+	isKey := path.Base(name) == "secret.key" || keyfolder.HasSecret(content)
+	return !strings.Contains("/"+name, "/keys/") || (isKey && !halfMade.MatchString(name))
 }
 
 // Write saves all the keys of a key folder in a new file, and reads that back.

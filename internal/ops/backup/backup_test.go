@@ -170,13 +170,16 @@ func TestAnArchiveOfTwoKeyFoldersIsNotTakenForOne(t *testing.T) {
 	n := renewed()
 	const hasRenewed = "mkdir -p b/keys/renewed/1; mv b/keys/secret.key b/keys/renewed/1; "
 	for story, want := range map[string]struct{ isRead, isDestroyed bool }{
-		"tar -cf old.tar b/keys keys":                       {},
-		"tar -cf old.tar keys b/keys":                       {},
-		hasRenewed + "tar -cf old.tar b/keys keys":          {},
-		"tar -cf old.tar -C b keys; tar -rf old.tar keys":   {},
-		"(tar -c keys; tar -c -C b keys) >old.tar":          {},
-		"tar -cf old.tar other keys":                        {isRead: true},
-		"cp keys/secret.key b/keys; tar -cf old.tar b keys": {true, true},
+		"tar -cf old.tar b/keys keys":                                 {},
+		"tar -cf old.tar keys b/keys":                                 {},
+		hasRenewed + "tar -cf old.tar b/keys keys":                    {},
+		"tar -cf old.tar -C b keys; tar -rf old.tar keys":             {},
+		"(tar -c keys; tar -c -C b keys) >old.tar":                    {},
+		"tar -cf old.tar other keys":                                  {isRead: true},
+		"tar -czf b.tgz b; tar -cf old.tar keys b.tgz":                {isRead: true},
+		"tar -cf keys/b.tar b; tar -cf old.tar keys":                  {isRead: true},
+		"cp other/secret.key keys/operator.key; tar -cf old.tar keys": {isRead: true},
+		"cp keys/secret.key b/keys; tar -cf old.tar b keys":           {true, true},
 	} {
 		lay(t, n, "cp -r disk keys; mkdir b; cp -r other b/keys; "+story)
 		if _, _, err := memberOf(n).ReadOwn("old.tar"); (err == nil) != want.isRead {

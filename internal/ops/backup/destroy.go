@@ -68,7 +68,7 @@ func (m Member) checkNeedless(file string, held Seeds) (holdsThem bool, err erro
 	if err != nil {
 		return false, err
 	} else if len(saved.strays) > 0 {
-		return false, fmt.Errorf("%s also holds %+q, which may be another's keys; leave it out", file, saved.strays[0])
+		return false, fmt.Errorf("%s also holds %+q, which may be needed; leave it out", file, saved.strays[0])
 	} else if !m.hasSeated(saved.seeds) {
 		return false, fmt.Errorf("no keys in %s have had a seat on this chain, so it may be another's; leave it out", file)
 	}
