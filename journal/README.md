@@ -318,7 +318,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [NC1](bugs/NC1-lotto-told-to-draw-again.md) | An honest lotto was told to draw again | fixed | a tester |
 | [PG13](bugs/PG13-smaller-faults-of-the-page.md) | Smaller faults of the page | partly fixed | a tester |
 | [KB6](bugs/KB6-guesses-at-private-data.md) | Hashes confirm guesses at private data | open | a review |
-| [XL1](bugs/XL1-formats-fool-the-checker.md) | Formats disguised a row from the checker | fixed, but for a row of formulas | a tester |
+| [XL1](bugs/XL1-formats-fool-the-checker.md) | Formats disguised a row from the checker | partly fixed | a tester |
 | [TO1](bugs/TO1-tar-of-two-chains.md) | `keys destroy` shredded another chain's keys in the same archive | fixed | a tester |
 | [TG3](bugs/TG3-buyer-accepts-a-drawn-ticket.md) | A buyer with a slow clock accepted a ticket that was drawn | fixed | a tester |
 | [TO5](bugs/TO5-formats-still-disguise-tickets.md) | Formats with a comma, a point or a condition still disguised a row | fixed | a tester |
@@ -505,7 +505,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [NO6](bugs/NO6-node-office-cannot-reopen.md) | A Node office could not open a large batch that it had written | fixed | a tester |
 | [OF1](bugs/OF1-accepted-match-called-false.md) | `match compare` called another player's accepted match false | fixed | a tester |
 | [XO1](bugs/XO1-old-batch-plans-refused.md) | A released batch's own plans were refused if their keys had capitals | fixed | a tester |
-| [XO2](bugs/XO2-shortened-file-retired.md) | An office retired a file that was shorter than its batch, and did not join two copies | fixed | a tester |
+| [XO2](bugs/XO2-shortened-file-retired.md) | An office retired a file that was shorter than its batch, and did not join two copies | partly fixed | a tester |
 | [TO2](bugs/TO2-live-copy-misses-a-batch.md) | A copy of a running office lacked a whole batch | fixed | a tester |
 | [TO3](bugs/TO3-damaged-head-is-not-joined.md) | A damaged first line lost tickets, though a backup beside it had that line | fixed | a tester |
 | [TO4](bugs/TO4-restore-frees-the-lock.md) | Unpacking a backup over a running office freed its lock | fixed | a tester |
@@ -656,6 +656,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [TP1](bugs/TP1-late-chain-waits-for-all-mirrors.md) | A chain that starts late waits for every `restore-from` mirror | open | a tester |
 | [TP2](bugs/TP2-relay-starts-late.md) | A relay takes over 5 s to start if its first mirrors hang | open | a tester |
 | [TP3](bugs/TP3-unavailable-for-stale.md) | In a deep halt, `Latest` gives no `StaleError` | open | a tester |
+| [UD1](bugs/UD1-series-deadline-is-false.md) | The page gave a series a deadline that was a day too late | fixed | a tester |
+| [UD2](bugs/UD2-announced-lotto-takes-early-bets.md) | An announced lotto took bets while its sales were open | fixed | a tester |
+| [UD3](bugs/UD3-slow-link-accepts-a-drawn-ticket.md) | A buyer with a slow clock and a slow link accepted a drawn ticket | fixed | a tester |
+| [UD4](bugs/UD4-keno-counts-other-columns.md) | A keno's stakes, dates and total were taken for marked numbers | fixed | a tester |
+| [UD5](bugs/UD5-true-files-are-red.md) | The page was red for files that it had saved itself | fixed | a tester |
+| [UD6](bugs/UD6-ticket-files-get-two-verdicts.md) | The page and the command judged a ticket's file differently | fixed | a tester |
+| [UD7](bugs/UD7-spare-stays-short.md) | After a restore over a running office, the spare stayed short | fixed | a tester |
+| [UD8](bugs/UD8-destroy-shreds-other-keys.md) | `keys destroy` shredded an archive that also held an operator's key | fixed | a tester |
 | [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
 | [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |
 | [YA3](bugs/YA3-spare-is-not-taken-up.md) | An office did not register a batch of which only the spare was left | fixed | a tester |

@@ -13,7 +13,8 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | KB1 | Thieves have an undrawn raffle refunded. | [XS3](bugs/XS3-forged-epoch-locks-the-stakes.md) |
 | KB28 | Nothing refuses going back to `a16f3d4` after a notice. | [C36](contradictions.md) |
 | KB3 | A mirror with a slow clock follows liars. | [KB5](bugs/KB5-slow-clock-denies-rounds.md) |
-| XL1 | Colours, conditional formats, or a format such as `0" thousand"` disguise a cell. | [TO5](bugs/TO5-formats-still-disguise-tickets.md) |
+| LM1 | A keno's column of stakes has no title, and is taken for marked numbers. | [UD4](bugs/UD4-keno-counts-other-columns.md) |
+| XL1 | A conditional format or a picture disguises a cell, or a plan binds no workbook. | [XL1](bugs/XL1-formats-fool-the-checker.md) |
 | TG2 | A copy comes from a mirror that still serves the replaced seal. | [TG2](bugs/TG2-client-keeps-a-replaced-seal.md) |
 | KB21 | 500 clients on each core were 16.6 s late after a halt. | [R12](bugs/R12-crowd-collapses.md), and [a run](results/promises.md) |
 | CO3 | In a beacon that has shrunk, a member that loses its keys' disk needs the first committee's count of witnesses. | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) |
@@ -24,11 +25,10 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | RE3 | The flood comes from thousands of other networks. | [RE3](bugs/RE3-flood-hides-old-draws.md) |
 | H9 | In a browser, look-ups hold all four places at a server. | [RE1](bugs/RE1-reads-wait-behind-look-ups.md) |
 | CK2 | With seven mirrors of eight paused, real watchers lagged by up to 417 ms, from 59. With one paused it was 107 ms (one run of each). | [C6](contradictions.md) |
-| PG13 | A changed salt passes if no other file has the true one. | [PG5](bugs/PG5-forged-files-checked.md) |
 
 These have a cause of their own, and no test at all:
 
-- Without hard links, or if it takes over a week, [a copy of a running office](bugs/TO2-live-copy-misses-a-batch.md) can miss a batch. [An old copy](bugs/XO2-shortened-file-retired.md) that is put over a finished batch destroys it.
+- `keys destroy` does not notice [a compressed or encrypted key](bugs/UD8-destroy-shreds-other-keys.md) that somebody has put inside an archived key folder.
 - Without hard links, a killed `draw commit` can leave [half a key or plan](bugs/W9-empty-key-or-plan.md).
 - A second resume that is stopped just as its member is killed can [outlive its cancelling](bugs/UK5-resume-outlives-its-cancelling.md).
 - `verify` cannot check [an export that is stored in gzip](bugs/PU11-compressed-export.md).

@@ -161,7 +161,10 @@ func (f *commitFlags) register(
 		return err
 	}
 	again := bytes.Equal(written, plan.JSON())
-	if again {
+	if !again && !f.dryRun && f.given("draw") && f.given("bets") && plan.ID().Closes().After(now) {
+		return fmt.Errorf("its sales are open until %s, and only the first file of bets counts; register it then",
+			plan.ID().Closes().Format(beacon.TimeLayout))
+	} else if again {
 		fmt.Fprintf(stderr, "%s holds this plan already. For a new draw, choose another --out.\n\n", f.out)
 	}
 	f.describeNewPlan(stderr, plan, list)

@@ -123,7 +123,8 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 	if f.reading != nil && !f.reading.IsBoundBy(r.Plan) {
 		describeReading(cmd.ErrOrStderr(), f.reading)
 		return nil, nil, pending{fmt.Errorf("%s holds the plan's list, but its other rows, columns or sheets are not "+
-			"those that the plan binds; check with the plain list, or with the file as it was imported", f.list.path)}
+			"those that the plan binds, or it is a workbook that was saved again; "+
+			"check with the plain list, or with the file as it was imported", f.list.path)}
 	}
 	return r, list, nil
 }

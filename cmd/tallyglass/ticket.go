@@ -133,25 +133,41 @@ func eachJSONIn(file io.Reader, path string, visit func(json.RawMessage) error) 
 // escapedDigit finds the other way in which JSON can spell a character of a code.
 var escapedDigit = regexp.MustCompile(`\\u00(2[dD]|3\d|[45])`)
 
-// readTicket returns a file's one ticket. With a code, the file may have others too.
-func readTicket(path, code string) (t *draw.Ticket, _ error) {
+// readTicket returns a file's one ticket.
+func readTicket(path string) (t *draw.Ticket, _ error) {
 	err := eachJSON(path, func(value json.RawMessage) (err error) {
-		if !bytes.Contains(value, []byte(code)) && !escapedDigit.Match(value) {
-			return nil
-		}
-		found, err := draw.ParseTicket(value)
-		if err != nil || (code != "" && found.Code.String() != code) {
-			return err
-		} else if t != nil {
+		if t != nil {
 			return errors.New("the file has more than the one ticket")
 		}
-		t = found
-		return nil
+		t, err = draw.ParseTicket(value)
+		return err
 	})
 	if err == nil && t == nil {
-		return nil, invalid{fmt.Errorf("%s does not have the ticket %s", path, code)}
+		return nil, invalid{fmt.Errorf("%s has no ticket", path)}
 	}
 	return t, verdict(err)
+}
+
+// ticketsFor returns all that a file has for a code. A series' ticket with no result serves each of its draws.
+func ticketsFor(code draw.Code, path string) (own []*draw.Ticket, _ error) {
+	text := []byte(code.String())
+	err := eachJSON(path, func(value json.RawMessage) error {
+		if !bytes.Contains(value, text) && !bytes.Contains(value, []byte(`"series"`)) && !escapedDigit.Match(value) {
+			return nil
+		}
+		t, err := draw.ParseTicket(value)
+		if err == nil && t.Series != nil && t.Result == nil && t.Code.ID() == code.ID() {
+			t, _ = t.At(code.Part()) // or else the code is not of this series
+		}
+		if err == nil && t != nil && t.Code == code {
+			own = append(own, t)
+		}
+		return err
+	})
+	if err == nil && own == nil {
+		return nil, invalid{fmt.Errorf("%s does not have the ticket %s", path, code)}
+	}
+	return own, verdict(err)
 }
 
 // prepare returns what an organiser needs to make tickets, with a time that is not behind the beacon's.

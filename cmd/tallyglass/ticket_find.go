@@ -50,7 +50,7 @@ Otherwise it shows the plan. See that it is the one that you agreed to, and keep
 }
 
 func (f *ticketFindFlags) accept(ctx context.Context, path string, w io.Writer) error {
-	t, err := readTicket(path, "")
+	t, err := readTicket(path)
 	if err == nil {
 		_, err = f.readList(t)
 	}
@@ -114,15 +114,28 @@ If you get no receipt, give the signed ticket in its place, to see the result yo
 	return cmd
 }
 
-func (f *ticketFindFlags) find(cmd *cobra.Command, code draw.Code) (_ *draw.Answer, err error) {
-	q := draw.Query{Code: code}
-	if f.file != "" {
-		q.Ticket, err = readTicket(f.file, code.String())
+// find checks all that the file has for the code, such as a ticket and its receipt. One path is enough.
+func (f *ticketFindFlags) find(cmd *cobra.Command, code draw.Code) (best *draw.Answer, _ error) {
+	if f.file == "" {
+		return f.answer(cmd, draw.Query{Code: code})
 	}
-	if err == nil {
-		q.List, err = f.readList(q.Ticket)
+	tickets, err := ticketsFor(code, f.file)
+	if err != nil {
+		return nil, err
 	}
-	if err := cmp.Or(err, f.choose(forTicket(code))); err != nil {
+	for _, t := range tickets {
+		if a, err := f.answer(cmd, draw.Query{Code: code, Ticket: t}); err != nil || a.Forged != "" {
+			return a, err
+		} else if best == nil || a.Proved || !(best.Proved || best.Signed) {
+			best = a
+		}
+	}
+	return best, nil
+}
+
+func (f *ticketFindFlags) answer(cmd *cobra.Command, q draw.Query) (_ *draw.Answer, err error) {
+	q.List, err = f.readList(q.Ticket)
+	if err := cmp.Or(err, f.choose(forTicket(q.Code))); err != nil {
 		return nil, err
 	} else if f.bundle != "" {
 		return f.findOffline(cmd, q)

@@ -110,7 +110,7 @@ func (f *seriesFlags) register(ctx context.Context, stdout, stderr io.Writer) er
 
 // firstTicket writes the ticket before its claim is sent, so that a second run goes on with the same series.
 func (f *seriesFlags) firstTicket(o *draw.Organiser, chain *beacon.Chain, now time.Time) (*draw.Ticket, error) {
-	t, err := readTicket(f.out, "")
+	t, err := readTicket(f.out)
 	if errors.Is(err, fs.ErrNotExist) {
 		f.terms.First = cmp.Or(f.terms.First, draw.SoonestSeries(chain, now))
 		t, err = o.Series(chain, f.terms, now)
@@ -136,7 +136,7 @@ func ticketNextCommand() *cobra.Command {
 		Args:   oneFile("series"),
 		PreRun: offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			t, err := readTicket(args[0], "")
+			t, err := readTicket(args[0])
 			if err == nil && cmd.Flags().Changed("part") {
 				t, err = t.At(part)
 			} else if err == nil {
@@ -154,7 +154,7 @@ func ticketNextCommand() *cobra.Command {
 }
 
 func (f *ticketRunFlags) runSeries(ctx context.Context, path string, stdout io.Writer) error {
-	first, err := readTicket(path, "")
+	first, err := readTicket(path)
 	if err == nil {
 		first, err = first.At(f.from)
 	}

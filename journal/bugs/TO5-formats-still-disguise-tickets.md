@@ -8,4 +8,7 @@
 
 **The fix.** A row counts as hidden if any section that can apply scales or repeats the value, or adds a numeral or a point to it, or a letter to a text. A code must show its tickets as one number. The former rules also name a number that is shown as a date.
 
-**The cost.** An import also asks about tickets that are shown as percentages, fractions or with an exponent. A word beside a number counts as its unit, even in `0" thousand"`.
+**The cost.** An import also asks about tickets that are shown as percentages, fractions or with an exponent.
+
+**Words.** At first any word beside a number counted as its unit, even in `0" thousand"`. No list of words could tell those apart, but one that all rows share changes nobody's chances.
+So a row now counts as hidden unless over half of the rows show their tickets with the same letters, a plural's s aside. So does one whose format chooses its word by a condition.

@@ -1,6 +1,6 @@
 # XL1: Formats disguised a row from the checker
 
-**State:** fixed, but for a row of formulas. **Found by:** a tester. **Tests:** `TestEachFileGivesItsRightResult` and `js/test/importer.test.js`
+**State:** partly fixed. **Found by:** a tester. **Tests:** `TestEachFileGivesItsRightResult`, `TestAWorkbookThatLooksDifferentDoesNotPass` and `js/test/importer.test.js`
 
 **How it showed.** `verify` said nothing of a row in the format `;;;`, of 500 shown as 5, or of 3 shown as 300.
 
@@ -8,4 +8,11 @@
 
 **The fix.** Such a row counts as hidden, by either rules. So an import asks, and every checker names it.
 
-**What is left.** An added row of formulas with no value is named as left out, but the status stays 0, since a released plan could have been made from that very file. `TestAnAddedRowOfFormulasDoesNotPass` is expected to fail. Colours and conditional formats can still disguise a cell.
+**The second fix.** A workbook still passed if a row had since been hidden, coloured white, or added as formulas. There are too many such ways to look for, so a plan now binds a workbook's bytes.
+Its `source` begins with a mark, by which a checker knows to pass no other workbook. A plan without the mark is judged as before.
+
+**The cost.** A workbook that is saved again is amber, and so is its export as CSV if that holds more than the list. A checker of `bd7d54a` calls a new plan's own workbook amber if that holds more than the list, and one of `a16f3d4` refuses the plan.
+A claim does not show the mark. So with an ID and no plan, the page is amber for a workbook of only the list if an earlier plan bound some fuller file.
+
+**What is left.** A plan of an earlier release, or of a text file, binds no looks. It is the same, byte for byte, as the plan that a release made of a workbook with the row hidden, so no checker can refuse the one and pass the other. It names the row.
+And no import notices what is disguised from the start by colour, a conditional format or a picture. `TestARowInWhiteIsNotDrawnUnasked` is expected to fail. Telling that takes drawing the sheet, which was not tried. The plain list shows every entrant.

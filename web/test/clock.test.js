@@ -48,6 +48,18 @@ describe("a closing time", { timeout: 300_000, concurrency: 4 }, () => {
     }
   }
 
+  test("is on a page that sees a mirror die, though the clock is slow", async (t) => {
+    const { page, mirror } = await organise(t, slowClock(300));
+    await sees(page, "#warnings", "Your clock seems to be slow");
+    mirror.tamper = () => undefined;
+    await sees(page, "#warnings", "not giving new rounds");
+  });
+
+  test("is on a page that does not blame a sound mirror for a fast clock", async (t) => {
+    const { page } = await organise(t, slowClock(-300));
+    await sees(page, "#warnings", /Rounds are coming.*Your clock may be fast/);
+  });
+
   test("is refused if it has passed, though a slow clock has not reached it", async (t) => {
     const { page } = await organise(t, slowClock(3600), hiding(/\/rounds\//));
     await page.selectOption("#closes", "");

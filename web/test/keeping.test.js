@@ -155,6 +155,49 @@ describe("an organiser's draws", { timeout: 300_000 }, () => {
     await sees(page, ".mine + .mine", "Gala");
   });
 
+  test("a second draw of one title is asked about, though its list and its time are others", async (t) => {
+    const page = await visit(t);
+    await submit(page, "Gala");
+    await load(page, [...NAMES, "Grace"]);
+    await page.fill("#closes-at", inTokyo(minuteAfter(7200)));
+    await page.click("#register");
+    await sees(page, "#planning .warn", "You have made this draw already");
+    assert.equal((await links(page)).length, 1);
+  });
+
+  test("a series has only the 256 blocks of its claim, however late its first draw is", async (t) => {
+    const page = await visit(t);
+    await page.click("#start-lotto");
+    await page.selectOption("#method", "series");
+    await press(page, "Keno");
+    await sees(page, NEWEST, "You have until");
+    const [, day, time] = /You have until (.*) at (.*)\./.exec(await page.innerText(`${NEWEST} [role=status]`));
+    assert.ok(Date.parse(`${day} ${time}`) < Date.now() + 256 * 2000, `it has until ${day} at ${time}`);
+  });
+
+  test("an announced lotto takes no early bets by way of the form, even in another tab", async (t) => {
+    const page = await visit(t);
+    await page.click("#start-lotto");
+    const other = await page.context().newPage();
+    await other.goto(page.url());
+    await sees(other, "#chain", net.chain);
+    await press(page, "Lotto");
+    await sees(page, "#announced", "Announced");
+    await other.click("#start-lotto");
+    for (const tab of [page, other]) {
+      await tab.selectOption("#bets", "now");
+      await tab.setInputFiles("#entrants", {
+        name: "bets.txt",
+        mimeType: "text/plain",
+        buffer: Buffer.from("T1 1 2 3 4 5 6"),
+      });
+      await sees(tab, "#reading", /^1 bet/);
+      await press(tab, "Lotto");
+      await sees(tab, "#planning .bad", "You have announced this lotto");
+      assert.deepEqual(await links(tab), []);
+    }
+  });
+
   test("draws are shown while the mirror gives no answer", async (t) => {
     const page = await visit(t);
     const link = await submit(page, "Gala");

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { inflateSync } from "node:zlib";
 import { strToU8, zipSync } from "../../js/node_modules/fflate/esm/index.mjs";
-import { knownBug } from "../../js/test/known.js";
 import { startDevnet } from "../../js/test/live/devnet.js";
 import { answer, catchDownloads, inspect, launch, launchFirefox, open, sees, startLiar } from "./browser.js";
 
@@ -175,18 +174,21 @@ function testsIn(brand, start) {
     });
 
     if (brand === "chromium")
-      test(
-        "lets a draw close in the hour that comes twice in autumn",
-        knownBug("PG13", /cannot be made/, async (t) => {
+      test("asks which is meant of a time that comes twice", async (t) => {
+        for (const [turn, id] of [
+          ["The first", /^20991025-0030/],
+          ["The second", /^20991025-0130/],
+        ]) {
           const page = await visit(t, { timezoneId: "Europe/London" });
           await load(page, "names.txt", "Ada\nBen\nCy\n");
-          await page.fill("#title", "Autumn");
           await page.selectOption("#closes", "");
           await page.fill("#closes-at", "2099-10-25T01:30");
+          await page.fill("#title", "Autumn");
+          await page.selectOption("#closes-at-turn:invalid", turn);
           await page.click("#register");
-          assert.doesNotMatch(await page.locator("#planning .bad, .mine").first().innerText(), /cannot be made/);
-        }),
-      );
+          assert.match(await page.inputValue(".mine [id^=id-]"), id);
+        }
+      });
 
     test("lets a column of weights be switched off", async (t) => {
       const page = await visit(t);

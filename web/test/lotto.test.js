@@ -131,6 +131,16 @@ function testsIn(brand, start) {
       await page.locator(".hits button").click(); // which fails if "T1 1 2" is found too
       assert.equal(JSON.parse(await saved(page, "proof-of-entry.json")).name, bets[2]);
       await look(page, "bets-phone");
+      for (const [why, text] of Object.entries({
+        announcement: JSON.stringify(announced),
+        "many proofs": proofs.join("\n"),
+        "holds a link": `${page.url()}\n`,
+        "bets by class": await saved(page, "by-class.csv"),
+      })) {
+        await drop(page, { "saved.txt": text });
+        await sees(page, "#verdict .warn", why);
+        await page.locator("#files button").last().click();
+      }
 
       await page.goto(`${url}/d/${id}`);
       await drop(page, { "proof.json": proofs[winner] });
@@ -147,6 +157,8 @@ function testsIn(brand, start) {
       await page.click("#register");
       await sees(page, ".mine", /Registered.*360 draws, 2 seconds apart/);
       await look(page, "series-made-phone");
+      await page.click(".mine [id^=plan-]");
+      const first = await saved(page, "plan.json");
       await page.goto(await page.inputValue("[id^=link-]"));
       await page.click("#draw-on-sale");
       // On a busy machine the series may be too late for its first draws, but never for those a lookahead later.
@@ -161,6 +173,8 @@ function testsIn(brand, start) {
       assert.deepEqual((await page.locator(".numbers li").allTextContents()).map(Number), result.drums[0]);
       await sees(page, "#draw-title", "Keno");
       await look(page, "series-phone");
+      await drop(page, { "keno-plan.json": first });
+      await sees(page, "#files", "Ticket, checked");
     });
 
     test("calls a ticket valid, waiting, withheld, void or of another chain", async (t) => {
@@ -197,6 +211,13 @@ function testsIn(brand, start) {
       });
       await sees(page, "#files", "among others, checked");
       await shows("good", "This draw checks out");
+      const [line, indented] = [JSON.stringify(receipt), [other, receipt].map((one) => JSON.stringify(one, null, 2))];
+      await drop(page, { "marked.json": `\ufeff${line}\r\n`, "indented.json": indented.join("\n") });
+      await sees(page, "#files", /indented.json.*among others, checked/);
+      await shows("good", "This draw checks out");
+      await drop(page, { "twice.jsonl": `${line.slice(0, -1)},"ticket":"x"}\n${line}\n` });
+      await shows("bad", /twice\.jsonl/);
+      await page.locator("#files button").last().click();
       await add("wrong-signature.json", { ...receipt, signature: "00".repeat(64) });
       await shows("bad", /signature.*wrong-signature\.json/);
       await page.locator("#files button").last().click();

@@ -9,6 +9,7 @@ import { deflateSync } from "node:zlib";
 import * as draw from "../../js/dist/draw/index.js";
 import { importList } from "../../js/dist/importer/index.js";
 import { Client } from "../../js/dist/index.js";
+import { knownBug } from "../../js/test/known.js";
 import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
 import {
   assertNothingIsGreen,
@@ -73,6 +74,45 @@ describe("a verdict", { timeout: 300_000, concurrency: 4 }, () => {
     await enter(page, "#entrant", winner);
     await sees(page, ".hits", winner);
     assert.match(await page.innerText(".hits"), /does not find.*cannot show that somebody is absent/);
+  });
+
+  test(
+    "is not green for a file of proofs whose salt was changed",
+    knownBug("PG13", /passes/, async (t) => {
+      const { plan, linkWith } = await hold(NAMES.join("\n"));
+      const proofs = draw.hideList(plan, NAMES.join("\n"));
+      proofs.entries[0].salt = proofs.entries[0].salt.split("").reverse().join("");
+      const page = await open(t, browser, linkWith(JSON.stringify(proofs)));
+      assert.match(await page.locator("#verdict :is(.good, .bad)").getAttribute("class"), /bad/, "the file passes");
+    }),
+  );
+
+  test("is printed with the ID on each sheet of a bracket of long names", async (t) => {
+    const teams = Array.from({ length: 64 }, (_, i) => `Northumberland Wanderers Athletic Reserves ${i}`);
+    const { plan, linkWith } = await hold(teams.join("\n"), "text", { method: "bracket", title: "County cup" });
+    const page = await open(t, browser, linkWith(teams.join("\n")));
+    await sees(page, "#verdict .good", "This draw checks out");
+    const input = await page.pdf({ format: "Letter" });
+    const sheets = execFileSync("pdftotext", ["-layout", "-", "-"], { input, encoding: "utf8" }).split("\f");
+    const ofBracket = sheets.slice(
+      sheets.findIndex((sheet) => sheet.includes("Bracket")),
+      -1,
+    );
+    assert.ok(ofBracket.length > 1);
+    for (const sheet of ofBracket) assert.match(sheet, new RegExp(`Bracket.*County cup ${draw.drawId(plan)}`));
+  });
+
+  test("names a private draw's winner to its organiser, from the list that the browser holds", async (t) => {
+    const page = await open(t, browser, url, { script: catchDownloads });
+    await page.setInputFiles("#entrants", file("list.txt", NAMES.join("\n")));
+    await page.fill("#title", "Clinic");
+    await page.selectOption("#privacy", "private");
+    await page.click("#register");
+    await page.goto(await page.inputValue(".mine [id^=link-]"));
+    await client.wait((await client.finalStamp(await page.innerText("#draw-id"))).round);
+    await sees(page, "#outcome .winners", "Entry");
+    await page.click("#held-list");
+    await sees(page, "#outcome .winners", new RegExp(NAMES.join("|")));
   });
 
   test("is not made red by names that begin as documents do", async (t) => {
@@ -356,7 +396,7 @@ describe("a verdict", { timeout: 300_000, concurrency: 4 }, () => {
     await drop(page, { "sum.csv": `${sheet}Zoe Kim;Ayr;4\r\n` });
     await sees(page, "#verdict .warn", "sum.csv holds the draw’s list, but");
     await drop(page, { "longer.csv": `${sheet}@bo;Ayr;5\r\n` });
-    await sees(page, "#verdict .warn", /has more on it than the draw’s list.*longer\.csv/);
+    await sees(page, "#verdict .warn", /may have more on it than the draw’s list.*longer\.csv/);
     await drop(page, { "edited.csv": sheet.replace("Ayr;1", "Ayr;2") });
     await sees(page, "#verdict :is(.bad, .warn)", "That is in edited.csv");
     await assertNothingIsGreen(page);

@@ -27,13 +27,18 @@ export function parseTime(text: string): Date {
   check(wall.toJSON()?.startsWith(local), `no calendar has the time ${quote(text)}`);
   if (!zone.includes("/")) return zone === "UTC" ? wall : new Date(local + zone);
 
-  const offsetAt = offsetsIn(zone);
-  const nearby = new Set([offsetAt(+wall - DAY), offsetAt(+wall + DAY)]);
-  const offsets = [...nearby].filter((offset) => offsetAt(Date.parse(local + offset)) === offset);
+  const offsets = offsetsOf(local, zone);
   check(offsets.length > 0, `${quote(text)} never comes, because the clocks go forward past it; choose another time`);
   const choices = `write ${local}${offsets[0]} for the first, or ${local}${offsets[1]} for the second`;
   check(offsets.length === 1, `${quote(text)} comes twice, because the clocks go back; ${choices}`);
   return new Date(local + offsets[0]);
+}
+
+/** The offsets at which a zone's clocks show a time such as 2030-10-27T02:30, in the order in which they come. */
+export function offsetsOf(local: string, zone: string): string[] {
+  const [offsetAt, wall] = [offsetsIn(zone), Date.parse(`${local}Z`)];
+  const nearby = new Set([offsetAt(wall - DAY), offsetAt(wall + DAY)]);
+  return [...nearby].filter((offset) => offsetAt(Date.parse(local + offset)) === offset);
 }
 
 /** A zone's offset at any time, such as "+02:00". */

@@ -71,7 +71,10 @@ export async function addAnnounced(lotto: Announced): Promise<void> {
   keep(lotto);
 }
 
-export const isAnnounced = (id: string) => lottos.has(id);
+export function isAnnounced(id: string): boolean {
+  showAll(); // another tab may have announced it
+  return lottos.has(id);
+}
 
 export function forgetAnnounced(id: string): void {
   lottos.delete(id);

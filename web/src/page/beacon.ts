@@ -15,6 +15,8 @@ export interface Beacon {
   progress?: Progress;
   committees: Committee[];
   rounds: Round[];
+  /** When the newest round came, by performance.now(), and whether an older one had come before it. */
+  arrival?: { at: number; isNext: boolean };
   /** Why no round has come since the last one. */
   trouble?: Failure;
   /** The last false answer. It is never forgotten. */
@@ -127,7 +129,8 @@ function hear(news: BeaconNews): void {
     return stopFor(news.failure);
   } else if ("round" in news) {
     beacon.rounds = [news.round, ...beacon.rounds].sort((a, b) => b.round - a.round).slice(0, KEPT_ROUNDS);
-    if (beacon.rounds[0] === news.round) beacon.trouble = undefined;
+    const arrival = { at: performance.now(), isNext: beacon.rounds.length > 1 };
+    if (beacon.rounds[0] === news.round) Object.assign(beacon, { trouble: undefined, arrival });
   } else {
     beacon.trouble = news.failure;
     if (news.failure.code === "invalid") beacon.lie = news.failure;

@@ -4,8 +4,8 @@ import { type Child, el, name } from "./dom.js";
 
 /** A tree with more first-round matches than this fits neither a screen nor a sheet of paper. */
 export const MOST_DRAWN = 32;
-/** How many rounds each piece of a larger tree has. */
-const ROUNDS_IN_PIECE = 5;
+/** Long names take more lines. For each of these lengths in bytes that one exceeds, a sheet holds a round less. */
+const LONG_NAMES = [10, 20, 50, 110];
 const STAGES = ["Final", "Semi-finals", "Quarter-finals"];
 
 /** The matches of each round, which are numbered from the first round on. */
@@ -35,10 +35,16 @@ function treesOf(rounds: HTMLElement[][]): HTMLElement[] {
   });
 }
 
-/** The whole tree of all first-round matches, in as many pieces as it takes. */
-export function bracketOf(matches: readonly Match[]): HTMLElement[] {
+/** How many rounds fit on a sheet of paper. */
+export function roundsOnPaper(matches: readonly Match[]): number {
+  const sizes = matches.flat().map((entrant) => new TextEncoder().encode(entrant ?? "").length);
+  const lost = LONG_NAMES.filter((limit) => sizes.some((size) => size > limit)).length;
+  return Math.log2(2 * MOST_DRAWN) - Math.max(lost, matches.length > MOST_DRAWN ? 1 : 0);
+}
+
+/** The whole tree of all first-round matches, in pieces of so many rounds. */
+export function bracketOf(matches: readonly Match[], roundsInPiece = Infinity): HTMLElement[] {
   const [rounds, pieces] = [roundsOf(matches), [] as HTMLElement[][]];
-  while (rounds.length > 0)
-    pieces.push(treesOf(rounds.splice(0, rounds[0].length > MOST_DRAWN ? ROUNDS_IN_PIECE : Infinity)));
+  while (rounds.length > 0) pieces.push(treesOf(rounds.splice(0, roundsInPiece)));
   return pieces.flat();
 }

@@ -10,11 +10,12 @@ import { button, copyable, fileNames, save } from "./files.js";
 import { fate, finder } from "./finder.js";
 import { hintAtList, introduce, placeInputs } from "./introduction.js";
 import { openChannel } from "./kept.js";
+import { heldList } from "./mine.js";
 import { clearRecord, writeRecord } from "./record.js";
 import { rowsOnPaper, rowsOnScreen } from "./questions.js";
 import { result } from "./result.js";
 import { otherDraws } from "./ticket.js";
-import { clearFiles, failedFile, files, finish, makeWay, showFiles, startTray } from "./tray.js";
+import { addFiles, clearFiles, failedFile, files, finish, makeWay, showFiles, startTray } from "./tray.js";
 import { details, type Knowledge, verdict } from "./verdict.js";
 import { Verifier } from "./verifier.js";
 import { hasBets, sentence } from "./words.js";
@@ -173,10 +174,19 @@ function show(): void {
   };
   const asks = report.late && !refused && hadInTime !== report.id;
   const word = asks && el("div.actions", button("had-id", "I had this ID before its closing time", vouch));
+  // It is only offered, since it names everybody, and others may be watching this screen.
+  const held = open && !refused && (report.hidden || !report.listMatches) && report.hash && heldList(open.id);
+  const own =
+    held &&
+    el(
+      "div.actions",
+      button("held-list", "Add the list that this browser holds", () => addFiles([held])),
+    );
   const others = !report.failed && otherDraws(report, goToPart);
   say(
     headline,
     word,
+    own,
     body,
     others,
     ...rowsOnScreen(imports),

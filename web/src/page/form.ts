@@ -1,7 +1,7 @@
 // The organiser's form: which fields it offers, and what they say.
 import { lookaheadOf } from "../../../js/src/beacon/chain.js";
 import type { Drum } from "../../../js/src/draw/index.js";
-import { parseTime } from "../../../js/src/draw/time.js";
+import { offsetsOf, parseTime } from "../../../js/src/draw/time.js";
 import type { Game } from "../../../js/src/importer/index.js";
 import { beacon } from "./beacon.js";
 import { byId } from "./dom.js";
@@ -69,6 +69,10 @@ function whatClosingMeans(): string {
   return `${rule} The soonest is at most ${roughly(Math.max(lookahead, 60_000))} away, so be ready to publish.`;
 }
 
+/** There are two for a time in the hour that is repeated when the clocks go back. */
+const offsetsFor = (id: string) =>
+  !input(id).disabled && /^\d{4}-/.test(input(id).value) ? offsetsOf(input(id).value, zone) : [];
+
 export function fitForm(): void {
   const method = input("method").value;
   offer("count", method !== "bracket" && !isLotto());
@@ -84,6 +88,7 @@ export function fitForm(): void {
   offer("seeds", method === "bracket");
   offer("closes-at", input("closes").value === "");
   offer("at", input("when").value === "" && !isSeries());
+  for (const id of ["closes-at", "at"]) offer(`${id}-turn`, offsetsFor(id).length > 1);
   byId("closes-note").textContent = whatClosingMeans();
   byId("privacy-note").textContent = whoSeesWhat();
 }
@@ -100,11 +105,15 @@ const nameFrom = (title: string) =>
     .slice(0, 63);
 
 /** The time in a field, if that is on offer. */
-const timeIn = (id: string) => (input(id).disabled ? undefined : +parseTime(`${input(id).value} ${zone}`));
+function timeIn(id: string): number | undefined {
+  if (input(id).disabled) return undefined;
+  const turn = input(`${id}-turn`);
+  return +parseTime(`${input(id).value} ${turn.disabled ? zone : offsetsFor(id)[+turn.value]}`);
+}
 
 /** The whole form is read before anything is awaited, since it can be edited meanwhile. */
 export function readForm() {
-  const { list, count: entrants = 0, weight = 0 } = loaded?.reading ?? {};
+  const { count: entrants = 0, weight = 0 } = loaded?.reading ?? {};
   const [method, title] = [input("method").value, input("title").value.trim()];
   if (!/[^\s\p{Cf}]/u.test(title)) throw new Error("it needs a title");
   if (method === "bracket" && isPrivate()) throw new Error(NO_PRIVATE_BRACKET);
@@ -114,7 +123,6 @@ export function readForm() {
   );
   return {
     choices: { name: nameFrom(title), title, method, count, alternates, seeds, drums: game().drums },
-    list: list?.root,
     series: isSeries() ? { parts: Number(input("parts").value), step: Number(input("step").value) } : undefined,
     delay: 1000 * Number(input("closes").value),
     closes: timeIn("closes-at"),

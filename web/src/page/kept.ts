@@ -7,8 +7,6 @@ export type Ended = Ending & { late?: boolean };
 export interface Kept extends Planned {
   /** When it was made. */
   made: number;
-  /** The form and the list that it was made from. Older pages kept none. */
-  choices?: string;
   /** What a stamp has proved. Until it is set, every visit goes on registering the draw. */
   ending?: Ended;
 }

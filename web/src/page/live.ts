@@ -11,10 +11,16 @@ const TOLERANCE = 3000;
 
 type Warning = [Tone, title: string, detail: string];
 
+/** How overdue the next round is by the time that has passed since the last came. No wrong clock changes that. */
+const silence = () =>
+  beacon.arrival ? performance.now() - beacon.arrival.at - beacon.info!.genesis.period_ms : -Infinity;
+
+const overdue = () => Math.max(Date.now() - dueAt(beacon.info!, (beacon.rounds[0]?.round ?? 0) + 1), silence());
+
 function condition(): { tone: Tone; label: string; warning?: Warning } {
   const { url, info, rounds, trouble, lie, conflict } = beacon;
   const next = (rounds[0]?.round ?? 0) + 1;
-  const late = info && Date.now() - dueAt(info, next) > TOLERANCE;
+  const late = info && overdue() > TOLERANCE;
   const cutOff = trouble?.status === 503;
   if (!url) return { tone: "busy", label: "No mirror chosen" };
   if (conflict) {
@@ -34,6 +40,11 @@ function condition(): { tone: Tone; label: string; warning?: Warning } {
   if (trouble?.code === "unknown") {
     const detail = "It may be behind, or be hiding one. Its rounds cannot be checked without it. Use another mirror.";
     return { tone: "warn", label: "Not checked", warning: ["warn", "This mirror lacks a change of members", detail] };
+  }
+  if (late && beacon.arrival?.isNext && silence() <= TOLERANCE && !stall) {
+    const detail =
+      "Your clock may be fast. If it is right, the beacon or this mirror is behind. Each round is verified.";
+    return { tone: "warn", label: "Late", warning: ["warn", "Rounds are coming, but late by your clock", detail] };
   }
   if (trouble?.code === "unavailable" && (!info || (late && !cutOff))) {
     const detail = "Your connection may be down, or the mirror may be down or behind. This page keeps trying.";
@@ -60,7 +71,7 @@ function condition(): { tone: Tone; label: string; warning?: Warning } {
   }
   if (next === 1) return { tone: "busy", label: "Not started" };
   if (Date.parse(rounds[0].due) - Date.now() > info.genesis.period_ms + TOLERANCE) {
-    const detail = "A round came before your clock says that it is due, so the countdown is wrong.";
+    const detail = "A round came before your clock says that it is due, so a draw’s countdown may be wrong.";
     return { tone: "warn", label: "Verified", warning: ["warn", "Your clock seems to be slow", detail] };
   }
   return { tone: "good", label: "Round verified in your browser" };
@@ -79,7 +90,7 @@ function tick(): void {
   const { info, rounds } = beacon;
   let [text, share] = [paused ? "Paused" : "", 0];
   if (info && !paused && (rounds[0] || Date.now() < dueAt(info, 1))) {
-    const left = dueAt(info, (rounds[0]?.round ?? 0) + 1) - Date.now();
+    const left = -overdue();
     share = 1 - left / info.genesis.period_ms;
     if (left > 0) text = `${rounds[0] ? "Next" : "First"} round in ${duration(left)}`;
     else text = left > -TOLERANCE ? "Next round is due now" : `Next round is ${duration(-left)} late`;

@@ -1,6 +1,8 @@
 // An organiser's own draws: each one's link, and how far its registration has come. None of this is green, since
 // it may be only what the browser remembers. The draw's own page has the proof.
-import { looksLikeCode } from "../../../js/src/registry/code.js";
+import { fromHex } from "../../../js/src/bytes.js";
+import { looksLikeCode, parseCode } from "../../../js/src/registry/code.js";
+import { closingOf as minuteOf } from "../../../js/src/registry/id.js";
 import type { Planned, Wait } from "../worker/organise.js";
 import { closingOf, linkTo } from "./address.js";
 import { beacon, earliestDraw, known, now, on, recall, timesOf } from "./beacon.js";
@@ -64,10 +66,16 @@ function ended({ id, plan, made, announced }: Kept, { status, due, late, after =
   return notice("bad", status === "void" ? "Void" : "This plan does not count", why);
 }
 
+/** A series is taken at once. It must be on the chain within its claim's window, and before its first draw's block. */
+function windowOf(id: string): ReturnType<typeof timesOf> {
+  const times = timesOf(beacon.info!, closingOf(id));
+  if (!looksLikeCode(id)) return times;
+  const { lastChance } = timesOf(beacon.info!, minuteOf(fromHex(parseCode(id).claim)));
+  return { ...times, opens: 0, lastChance: Math.min(lastChance, times.opens) };
+}
+
 function waiting(id: string, started: number, { height, accepted = 0, failure }: Partial<Wait>): HTMLElement {
-  const { block, ...times } = timesOf(beacon.info!, closingOf(id));
-  // A series is taken at once, and must be on the chain before its first draw's block is made.
-  const { opens, lastChance } = looksLikeCode(id) ? { opens: 0, lastChance: times.opens } : times;
+  const { block, opens, lastChance } = windowOf(id);
   if (now() < opens) {
     const when = `between ${moment(opens)} and ${moment(lastChance)}`;
     const rule = `Somebody must have this page or the draw’s whole link open ${when}, or the draw is void.`;
@@ -238,8 +246,8 @@ async function tryToKeep(draw: Kept): Promise<boolean> {
 }
 
 /** Keeps a new draw, and only then begins to register it, so that the chain never has a plan that its maker has lost. */
-export async function addDraw(planned: Planned, choices: string): Promise<void> {
-  const draw = { ...planned, choices, made: Date.now() };
+export async function addDraw(planned: Planned): Promise<void> {
+  const draw = { ...planned, made: Date.now() };
   if (!(await tryToKeep(draw))) {
     const advice = "For a new draw, choose another title or closing time";
     throw new Error(`you have made a draw with this title, closing time and rules, from another list. ${advice}`);
@@ -259,13 +267,20 @@ export async function addDraw(planned: Planned, choices: string): Promise<void> 
   shown.scrollIntoView({ block: "nearest" });
 }
 
-/** Whether a draw that still counts was made from just these choices, under another ID. */
-export function hasTwin({ id, plan }: Planned, choices: string): boolean {
+/** Whether a draw that still counts has this title, under another ID. */
+export function hasTwin({ id, plan }: Planned): boolean {
   const counts = ({ ending }: Kept) => !ending || (ending.status === "registered" && !ending.late);
-  const alike = [...kept.values(), ...unkept.values()].filter(
-    (draw) => draw.choices === choices && JSON.parse(draw.plan).chain === JSON.parse(plan).chain && counts(draw),
-  );
+  const isAlike = (draw: Kept) =>
+    ["chain", "title"].every((key) => JSON.parse(draw.plan)[key] === JSON.parse(plan)[key]);
+  const alike = [...kept.values(), ...unkept.values()].filter((draw) => isAlike(draw) && counts(draw));
   return alike.length > 0 && alike.every((draw) => draw.id !== id);
+}
+
+/** The plain list or the bets of a draw that was made in this browser. */
+export function heldList(id: string): File | undefined {
+  const draw = unkept.get(id) ?? kept.get(id);
+  if (draw?.list) return new File([draw.list], fileNames(id, JSON.parse(draw.plan)).privateList);
+  return draw?.file && !draw.private ? new File([draw.file], fileNameOf(draw)) : undefined;
 }
 
 export function startMine(): void {

@@ -60,7 +60,7 @@ function askTheTime(url: string, keyFile: string): Promise<number> {
 
 function askAboutTwin(): void {
   const why =
-    "It is under “Your draws”, below. Two draws for the same prizes would let you choose between their results.";
+    "One with this title is under “Your draws”, below. Two draws for the same prizes would let you choose between their results.";
   const again = button("register-again", "Make a second draw all the same", () => busy || giveUp || submit(true));
   say(el("div", notice("warn", "You have made this draw already", why), el("div.actions", again)));
 }
@@ -97,9 +97,9 @@ async function makeDraw(url: string, twinIsMeant: boolean): Promise<void> {
     else {
       const planned = await (verifier?.run("planDraw", known(), order) ??
         runOnce(form.series ? "planSeries" : "planDraw", known(), order));
-      if (!planned.list && isAnnounced(planned.id)) throw new Error("you have announced this lotto, so load its bets");
-      if (!twinIsMeant && !announced && hasTwin(planned, JSON.stringify(form))) return askAboutTwin();
-      await addDraw(planned, JSON.stringify(form));
+      if (!announced && isAnnounced(planned.id)) throw new Error("you have announced this lotto, so load its bets");
+      if (!twinIsMeant && !announced && hasTwin(planned)) return askAboutTwin();
+      await addDraw(planned);
       forgetAnnounced(planned.id);
       if (announced) chooseLotto();
     }

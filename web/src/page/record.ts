@@ -2,7 +2,7 @@
 import type { Report } from "../worker/report.js";
 import { linkTo } from "./address.js";
 import { beacon, fromDisk } from "./beacon.js";
-import { bracketOf } from "./bracket.js";
+import { bracketOf, roundsOnPaper } from "./bracket.js";
 import { byId, type Child, el, fill, name } from "./dom.js";
 import { betsByClass, listItem, partsOf } from "./result.js";
 import { moment, number } from "./words.js";
@@ -15,9 +15,13 @@ function resultOnPaper(report: Report): Child[] {
     return [el("h3", title), cut && el("p.claim", cut), list];
   });
   const matches = report.result?.bracket;
-  const pieces = matches && matches.length === partsOf(report)[0].total ? bracketOf(matches) : [];
+  const pieces =
+    matches && matches.length === partsOf(report)[0].total ? bracketOf(matches, roundsOnPaper(matches)) : [];
   const title = (i: number) => (pieces.length > 1 ? `Bracket, part ${i + 1} of ${pieces.length}` : "Bracket");
-  return [...lists, ...betsByClass(report), ...pieces.map((piece, i) => el("section", el("h3", title(i)), piece))];
+  // A piece may have a sheet to itself.
+  const whose = () => el("span.small", " ", name(report.plan?.title || "A draw"), ` ${report.id ?? report.hash}`);
+  const sections = pieces.map((piece, i) => el("section", el("h3", title(i), whose()), piece));
+  return [...lists, ...betsByClass(report), ...sections];
 }
 
 export function clearRecord(): void {

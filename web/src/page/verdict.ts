@@ -114,9 +114,11 @@ function doubt(report: Report): Headline | undefined {
     return ["warn", "Not every file has been checked", "Add the draw’s plan, or remove those that are not checked."];
   }
   if (report.unbound) {
-    const why = " holds the draw’s list, but its other rows, columns or sheets are not those that the plan fixed. ";
-    const advice = "Anybody could have added them. Remove the file, and check with the plain list.";
-    return ["warn", "Your file has more on it than the draw’s list", name(report.unbound), why, advice];
+    const why =
+      " holds the draw’s list, but its other rows, columns or sheets are not those that the plan fixed, " +
+      "or it is a workbook that was saved again. ";
+    const advice = "Anybody could have changed it. Remove the file, and check with the plain list.";
+    return ["warn", "Your file may have more on it than the draw’s list", name(report.unbound), why, advice];
   }
 }
 

@@ -29,18 +29,27 @@ export interface Piece {
 
 type Chain = draw.Trust["chain"];
 
-export const linesOf = (file: Uint8Array) =>
-  new TextDecoder()
-    .decode(file)
-    .split("\n")
-    .filter((line) => line.trim());
+/** A file's JSON objects, which follow one another. As for the command, UTF-16 will do, which Windows' shells write. */
+export function objectsIn(file: Uint8Array): string[] {
+  const encoding = { "255,254": "utf-16le", "254,255": "utf-16be" }[file.subarray(0, 2).join()];
+  const decode = (bytes: Uint8Array) => new TextDecoder(encoding).decode(bytes);
+  if (!/^\s*\{/.test(decode(file.subarray(0, 1 << 16)))) return [];
+  const [text, objects] = [decode(file), [] as string[]];
+  let [start, depth, isQuoted] = [0, 0, false];
+  for (let i = 0; i < text.length; i++) {
+    if (text[i] === "\\") i++;
+    else if (text[i] === '"') isQuoted = !isQuoted;
+    else if (!isQuoted && text[i] === "{") depth++;
+    else if (!isQuoted && text[i] === "}" && --depth === 0) objects.push(text.slice(start, (start = i + 1)));
+  }
+  return text.slice(start).trim() ? [] : objects;
+}
 
-/** A batch's files have a ticket on each line. */
-function isOfTickets(file: Uint8Array): boolean {
+/** Whether a file is of objects that all have these keys. */
+function allHave(file: Uint8Array, ...keys: string[]): boolean {
   try {
-    return linesOf(file)
-      .map((line) => JSON.parse(line))
-      .every(({ ticket, chain, salt }) => ticket && chain && salt);
+    const objects = objectsIn(file).map((text) => JSON.parse(text));
+    return objects.length > 0 && objects.every((fields) => keys.every((key) => key in fields));
   } catch {
     return false;
   }
@@ -51,13 +60,13 @@ function isOfTickets(file: Uint8Array): boolean {
  * only the keys of a whole JSON object count, or else both the name and the first key of a damaged one.
  */
 function kindOf(file: Uint8Array, name: string): Kind {
+  if (allHave(file, "ticket", "chain", "salt")) return objectsIn(file).length > 1 ? "tickets" : "ticket";
   const start = new TextDecoder().decode(file.subarray(0, 1 << 16));
   if (!/^\s*\{/.test(start)) return "list";
   let fields: object;
   try {
     fields = JSON.parse(new TextDecoder().decode(file));
   } catch {
-    if (isOfTickets(file)) return "tickets";
     return /\.json$/i.test(name) && /^\s*\{\s*"(plan_hash|plan|version)"/.test(start) ? "receipt" : "list";
   }
   if ("ticket" in fields && "chain" in fields) return "ticket";
@@ -130,6 +139,15 @@ function readDocument(piece: Piece, chain: Chain): Partial<Report> {
   return { plan, ...when, entrants };
 }
 
+/** A lotto's announcement is not false, though it is another plan than the one with its ID that has the bets. */
+export function refuseAnnouncements(pieces: Piece[], id: string): void {
+  each(ofKind(pieces, "plan"), ({ name, says }) => {
+    const plan = says!.plan!;
+    if (name !== undefined && plan.registration && !plan.entrants && draw.drawId(plan) === id)
+      throw unknown("it is the lotto’s announcement, from before it had bets");
+  });
+}
+
 /** Checks each document alone, and that all are of one plan. It gives what they say together. */
 export function readDocuments(pieces: Piece[], chain: Chain, alone?: (piece: Piece) => void): Partial<Report> {
   const documents = documentsIn(pieces);
@@ -138,6 +156,10 @@ export function readDocuments(pieces: Piece[], chain: Chain, alone?: (piece: Pie
     piece.standing.plan = draw.planHash(piece.says.plan!);
     alone?.(piece);
   });
+  const withBets = documents
+    .map(({ says }) => says!.plan!)
+    .find(({ entrants, registration }) => entrants && registration);
+  if (withBets) refuseAnnouncements(pieces, draw.drawId(withBets));
   const together: Partial<Report> = {};
   each(documents, ({ standing, says }) => {
     check(standing.plan === documents[0].standing.plan, "the documents here are not all of one plan");
@@ -164,6 +186,16 @@ function isOfBeacon(file: Uint8Array): boolean {
   }
 }
 
+/** Why a file that is not the list is no false one either. */
+function whyNoList(file: Uint8Array): string | undefined {
+  if (isOfBeacon(file))
+    return "it is no file of a draw, and this page cannot check a match or a saved round; the command can";
+  if (allHave(file, "plan", "position")) return "it has many proofs of entry, so give just one line of it";
+  const start = new TextDecoder().decode(file.subarray(0, 1 << 16));
+  if (/^https?:\S+#plan=\S+\s*$/.test(start)) return "it holds a link, which you can paste into the box for an ID";
+  if (start.startsWith("class,bet\nclass ")) return "it has the bets by class, which this page works out from the bets";
+}
+
 /** Takes a list, or else the organiser's own file, whose piece from then on is the plain list that it gives. */
 async function takeList(report: Report, piece: Piece): Promise<void> {
   const { name, bytes, standing } = piece;
@@ -173,9 +205,10 @@ async function takeList(report: Report, piece: Piece): Promise<void> {
     standing.state = "failed";
     const binder = report.plan ?? report.answer!.stamp.claim!;
     const found = name !== undefined && (await matchImport({ name, bytes }, report.rules!, binder));
-    if (!found && isOfBeacon(bytes)) {
+    const why = !found && name !== undefined && whyNoList(bytes);
+    if (why) {
       standing.kind = undefined;
-      throw unknown("it is no file of a draw, and this page cannot check a match or a saved round; the command can");
+      throw unknown(why);
     }
     if (!found) throw refusal;
     verified.list = readList(report, (piece.bytes = found.file!));

@@ -18,6 +18,7 @@ import {
   pieceOf,
   readDocuments,
   readFiles,
+  refuseAnnouncements,
   repeat,
   takeLists,
 } from "./given.js";
@@ -156,6 +157,7 @@ export async function followDraw(url: string, known: Known, id: string, fragment
     report.late = await isLate(client, answer.stamp);
 
     step = "list";
+    if (answer.rules.entrants) refuseAnnouncements(given.pieces, id);
     each(documentsIn(given.pieces), ({ standing }) =>
       check(standing.plan === answer.plan, "its plan has other entrants than the one that was registered for this ID"),
     );

@@ -1,6 +1,6 @@
 // The draw behind a ticket's code, which is one of a series or a batch. The code decides the result, and comes only from
 // the reader. A link or a file can add the plan and the path, or be refused.
-import { concat, toHex, utf8 } from "../../../js/src/bytes.js";
+import { concat, toHex } from "../../../js/src/bytes.js";
 import { drawsNumbers } from "../../../js/src/draw/plan.js";
 import { check } from "../../../js/src/errors.js";
 import { Client, type Round } from "../../../js/src/index.js";
@@ -10,7 +10,7 @@ import { parseCode, parseTicket, type Ticket, ticketAt } from "../../../js/src/t
 import { codeOn, idOf, Parts, verifyBundle } from "../../../js/src/ticket/parts.js";
 import { isSigned, minuteOf, readTicket, termsOf } from "../../../js/src/ticket/ticket.js";
 import { isLate } from "./clock.js";
-import { documentsIn, each, linesOf, ofKind, type Piece, pieceOf, readFiles, takeLists } from "./given.js";
+import { documentsIn, each, objectsIn, ofKind, type Piece, pieceOf, readFiles, takeLists } from "./given.js";
 import { json, readLink } from "./link.js";
 import { finalStamp } from "./linked.js";
 import { keepResult, type Report, type Step, verified } from "./report.js";
@@ -22,11 +22,24 @@ function signedSeries(ticket: Ticket, signature: Uint8Array): string {
   return toHex(concat(terms, new Uint8Array(CLAIM_SIZE - terms.length), signature));
 }
 
-/** Of a whole batch's file, only the lines of this code are looked at. */
-function ownLines(code: string, piece: Piece): Piece[] {
-  if (piece.standing.kind !== "tickets") return [piece];
-  const lines = linesOf(piece.bytes).filter((line) => JSON.parse(line).ticket === code);
-  return lines.map((line) => ({ ...piece, bytes: utf8(line) }));
+/** The other way in which JSON can spell a character of a code. */
+const ESCAPED_DIGIT = /\\u00(2[dD]|3\d|[45])/;
+
+/** Of many tickets, only this code's are looked at. A series' ticket with no result serves each of its draws. */
+function ownTickets(code: string, piece: Piece): Piece[] {
+  if (ofKind([piece], "ticket", "tickets").length === 0) return [piece];
+  const [{ claim, part }, own] = [parseCode(code), [] as Piece[]];
+  each([piece], ({ bytes }) => {
+    for (const text of objectsIn(bytes)) {
+      if (!text.includes(code) && !text.includes('"series"') && !ESCAPED_DIGIT.test(text)) continue;
+      const found = parseTicket(text);
+      const serves = found.series && !found.result && parseCode(found.ticket).claim === claim;
+      const ticket = serves ? ticketAt(found, part) : found;
+      if (ticket.ticket === code) own.push({ ...piece, bytes: json(ticket) });
+    }
+    check(own.length > 0, "it is of another ticket than this code");
+  });
+  return own;
 }
 
 function readTickets(report: Report, pieces: Piece[]): void {
@@ -78,7 +91,7 @@ export async function followTicket(url: string, known: Known, code: string, frag
     const linked = link.plan && ticketAt(parseTicket(link.plan), place.part);
     const pieces = [
       ...(linked ? [pieceOf(json(linked), "ticket")] : []),
-      ...own.flatMap((piece) => ownLines(code, piece)),
+      ...own.flatMap((piece) => ownTickets(code, piece)),
     ];
     readTickets(report, pieces);
     step = "list";

@@ -1,0 +1,11 @@
+# UD8: `keys destroy` shredded an archive that also held an operator's key
+
+**State:** fixed. **Found by:** a tester. **Tests:** `TestAnArchiveOfTwoKeyFoldersIsNotTakenForOne`
+
+**How it showed.** An archive had the operator's key, or another chain's backup, beside the node keys. All of it was erased.
+
+**Cause.** Only a file called `secret.key` counted as something that may be needed.
+
+**Fix.** An archive is refused if it has any file outside a key folder, or any other secret key inside one.
+
+**Cost.** Such an archive must be sorted out by hand. A key that somebody has compressed or encrypted, and put inside the key folder, is not noticed.
