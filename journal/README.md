@@ -664,8 +664,6 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [TP2](bugs/TP2-relay-starts-late.md) | A relay took over 5 s to start if its first mirrors hung | fixed | a tester |
 | [TP3](bugs/TP3-unavailable-for-stale.md) | In a deep halt, `Latest` gave no `StaleError` | fixed | a tester |
 | [KB29](bugs/KB29-long-lineage-of-an-export.md) | Clients could not read a lineage of over 2 MiB from an export | fixed | a developer |
-| [TP2](bugs/TP2-relay-starts-late.md) | A relay takes over 5 s to start if its first mirrors hang | open | a tester |
-| [TP3](bugs/TP3-unavailable-for-stale.md) | In a deep halt, `Latest` gives no `StaleError` | open | a tester |
 | [UD1](bugs/UD1-series-deadline-is-false.md) | The page gave a series a deadline that was a day too late | fixed | a tester |
 | [UD2](bugs/UD2-announced-lotto-takes-early-bets.md) | An announced lotto took bets while its sales were open | fixed | a tester |
 | [UD3](bugs/UD3-slow-link-accepts-a-drawn-ticket.md) | A buyer with a slow clock and a slow link accepted a drawn ticket | fixed | a tester |
@@ -679,7 +677,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YA3](bugs/YA3-spare-is-not-taken-up.md) | An office did not register a batch of which only the spare was left | fixed | a tester |
 | [CV1](bugs/CV1-small-volume-keeps-its-canary.md) | A small test volume kept the length of an unsynced file | fixed | CI |
 | [UO1](bugs/UO1-emptied-store-still-vouches.md) | A mirror that had lost its store vouched for old disks | fixed | a tester |
-| [UC1](bugs/UC1-tickets-round-needs-no-majority.md) | A ticket's round needed no majority | fixed | a tester |
+| [UC7](bugs/UC7-tickets-round-needs-no-majority.md) | A ticket's round needed no majority | fixed | a tester |
 | [UO2](bugs/UO2-tls-renewal-leftovers.md) | A TLS renewal doubled the key's file, and `health` could not read two keys | fixed | a tester |
 | [UP4](bugs/UP4-newcomer-waits-20-s.md) | A newcomer with a dead mirror abstained for 20 s at its handover | fixed | a tester |
 | [UP3](bugs/UP3-second-halt-waits-for-a-dead-mirror.md) | After some halts, restarted members wait for a dead mirror | open | a tester |

@@ -9,3 +9,5 @@
 **Fix.** They also begin when a member tells a newcomer that a motion waits for it, which is at least a block before its first height. We did not begin them with the process, since a mirror on the same machine answers while the network is still down.
 
 **Cost.** None. A newcomer that starts less than 20 s before its handover still waits the rest, like any member that has just started.
+
+**Replayed** on real processes: the longest gap was 2.0 s.

@@ -1,4 +1,4 @@
-# UC1: A ticket's round needed no majority
+# UC7: A ticket's round needed no majority
 
 **State:** fixed. **Found by:** a tester. **Test:** `TestATicketsRoundWaitsForAMajority`, and in TypeScript "a checker gives no result from a round that is not confirmed"
 
@@ -14,3 +14,5 @@
 | Have the checker add its round to the client's set of drawn ones | That set is never emptied, and a relay's callers could fill it with a series' codes. |
 
 **Cost.** With half of the mirrors away and no pin, a ticket's result waits for them, as a draw's does. Before, it did so only if its stamp was not yet confirmed.
+
+**Replayed** on real processes, as the tester's UC1: neither checker gave an answer.
