@@ -681,6 +681,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UO2](bugs/UO2-tls-renewal-leftovers.md) | A TLS renewal doubled the key's file, and `health` could not read two keys | fixed | a tester |
 | [UP4](bugs/UP4-newcomer-waits-20-s.md) | A newcomer with a dead mirror abstained for 20 s at its handover | fixed | a tester |
 | [UP3](bugs/UP3-second-halt-waits-for-a-dead-mirror.md) | After some halts, restarted members wait for a dead mirror | open | a tester |
+| [UP5](bugs/UP5-members-outrun-their-mirror.md) | Restored members voted while their only mirror was catching up | fixed | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |

@@ -3,7 +3,6 @@ package fetch
 import (
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/upstream"
@@ -14,7 +13,7 @@ import (
 const serversWait = 20 * time.Second
 
 // Behind reports whether a member's servers have shown that a height is decided, or may yet. It is true until one
-// has answered that has followed the chain to its end, or all have. Call it once the member hears its peers,
+// has answered that has followed the chain to its end, or all have caught up. Call it once the member hears its peers,
 // since its network may be down until then.
 //
 // If a quorum's disks are all restored by accident, no member is left to tell them so. They would
@@ -32,24 +31,42 @@ func (f *Fetcher) Behind(height uint64) bool {
 // HearsPeers begins the wait for the other servers, or begins it again if none counts yet. It reports whether all
 // have answered. A newcomer calls it before it has a seat, so that its first height need not wait.
 func (f *Fetcher) HearsPeers() (heardAll bool) {
-	level := int(f.copied.Load())
-	heardAll = level+int(f.lagging.Load()) >= len(f.Servers)
-	if (level == 0 && !heardAll) || f.waitBegan.Load() == nil {
+	counting := int(f.copied.Load())
+	heardAll = counting+int(f.lagging.Load()) >= len(f.Servers)
+	if (counting == 0 && !heardAll) || f.waitBegan.Load() == nil {
 		f.waitBegan.Store(new(time.Now()))
 	}
 	return heardAll
 }
 
-// vouchesFor returns the heights at which a server's word that the chain ends there counts. ok is false if there are
-// none. A mirror that has only caught up may have done so from restored members, so it must have been in touch while
-// that block was agreed, or the one before: the last may have been on its way when all lost power.
-// One that was in touch for a later block has lost its store.
-func (f *Fetcher) vouchesFor(ctx context.Context, s *upstream.Server) (least, most uint64, ok bool) {
-	followed, err := s.Followed(ctx, f.Chain)
-	if refusal, refused := errors.AsType[*upstream.Refusal](err); refused && refusal.NotYet {
-		return 0, math.MaxUint64, f.Hearings.Now().Before(f.Chain.Due(1))
+// A standing is what a server's word on where the chain ends is worth to a member.
+type standing int
+
+const (
+	unheard standing = iota // it has failed, or is catching up, and so may be about to show more
+	lagging                 // it counts only together with all the others
+	level                   // it has followed the chain to its end
+)
+
+// copyAndWeigh is [Fetcher.CopyNewest], and also returns the server's standing. A mirror that has only caught up may
+// have done so from restored members, so it must have been in touch while the newest block was agreed, or the one
+// before: the last may have been on its way when all lost power. One that followed a later block has lost its store.
+func (f *Fetcher) copyAndWeigh(ctx context.Context, s *upstream.Server) (standing, error) {
+	if f.Member == nil {
+		return level, f.CopyNewest(ctx, s)
 	}
-	return followed, followed + 1, err == nil && followed > 0
+	followed, failure := s.Followed(ctx, f.Chain) // first, so that the copy is of a server that has caught up
+	refusal, refused := errors.AsType[*upstream.Refusal](failure)
+	holdsNone := refused && refusal.NotYet
+	if err := f.CopyNewest(ctx, s); err != nil || (failure != nil && !holdsNone) {
+		return unheard, err
+	}
+	known := f.knownHeight()
+	if (followed > 0 && followed <= known && known <= followed+1) ||
+		(holdsNone && f.Hearings.Now().Before(f.Chain.Due(1))) {
+		return level, nil
+	}
+	return lagging, nil
 }
 
 // HoldsUp reports whether the servers are why a member that has heard its peers does not vote yet.

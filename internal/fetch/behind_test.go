@@ -112,14 +112,14 @@ func TestANewcomerWaitsForADeadMirrorBeforeItsFirstHeight(t *testing.T) {
 	}
 }
 
-// A mirror that has just started on an empty disk answers, and knows that it may lack what it has served.
-func TestAServerThatIsCatchingUpEndsNoWaitForTheOthers(t *testing.T) {
+// A mirror that started on an empty disk has caught up, but may lack what it has served.
+func TestAServerThatLagsEndsNoWaitForTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := withSilentServer(t)
 		f.lagging.Add(1)
 		f.Behind(1)
 		if time.Sleep(time.Hour); !f.Behind(1) {
-			t.Error("it votes on the word of a server that is catching up")
+			t.Error("it votes on the word of a server that lags")
 		}
 		if f.lagging.Add(1); f.Behind(1) {
 			t.Error("it waits, though every server has answered")
@@ -169,7 +169,25 @@ func TestAChainThatStartsLateBeginsThoughAMirrorIsDown(t *testing.T) {
 }
 
 // weigh reports whether a mirror's answer lets a member vote while its other one is away.
-func weigh(t *testing.T, mirror *apitest.Server) bool {
+func weigh(t *testing.T, mirror *apitest.Server) bool { return standingOf(t, mirror) == level }
+
+// Its own upstreams may be about to give it the blocks that the member has lost.
+func TestAMirrorThatIsCatchingUpHasNotAnswered(t *testing.T) {
+	mirror := apitest.Start(t)
+	for _, holds := range []string{"no round", "some rounds"} {
+		for behind, want := range map[bool]standing{true: unheard, false: lagging} {
+			if mirror.Behind.Store(behind); holds == "no round" {
+				mirror.SetClock(apitest.Network().Due(16))
+			}
+			if got := standingOf(t, mirror); got != want {
+				t.Errorf("it holds %s, is catching up: %v, and has standing %d", holds, behind, got)
+			}
+		}
+		mirror.Open(16)
+	}
+}
+
+func standingOf(t *testing.T, mirror *apitest.Server) standing {
 	chain := apitest.Network().AtGenesis()
 	s := chaintest.Must(store.OpenMember(t.TempDir(), t.TempDir(), chain, apitest.Quiet))
 	defer s.Close()

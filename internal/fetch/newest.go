@@ -142,17 +142,6 @@ func (f *Fetcher) Follow(ctx context.Context) error {
 	return f.follow(ctx, func(*upstream.Server, error) {})
 }
 
-// copyAndWeigh is [Fetcher.CopyNewest], and reports whether the server need not be asked again.
-func (f *Fetcher) copyAndWeigh(ctx context.Context, s *upstream.Server) (level bool, err error) {
-	if f.Member == nil {
-		return true, f.CopyNewest(ctx, s)
-	}
-	least, most, vouches := f.vouchesFor(ctx, s) // first, so that the copy is of a server that has caught up
-	err = f.CopyNewest(ctx, s)
-	known := f.knownHeight()
-	return vouches && least <= known && known <= most, err
-}
-
 // follow tells observe how each try to copy a server's newest state has ended.
 func (f *Fetcher) follow(ctx context.Context, observe func(*upstream.Server, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -162,18 +151,18 @@ func (f *Fetcher) follow(ctx context.Context, observe func(*upstream.Server, err
 			backoff := delay.Backoff{Min: upstream.MinPause, Max: outageWait}
 			var lags int32
 			for {
-				level, err := f.copyAndWeigh(ctx, s)
+				worth, err := f.copyAndWeigh(ctx, s)
 				if errors.As(err, new(history.StoreError)) {
 					return err
 				} else if err != nil && ctx.Err() == nil && !errors.Is(err, history.ErrUnproved) {
 					f.Failed(s, err)
 				}
 				observe(s, err)
-				if err == nil && level {
+				if err == nil && worth == level {
 					f.lagging.Add(-lags)
 					f.copied.Add(1)
 					return nil
-				} else if err == nil {
+				} else if worth == lagging {
 					f.lagging.Add(1 - lags)
 					lags = 1
 				}

@@ -211,11 +211,11 @@ func (s Server) NewestHeld(ctx context.Context, c *spec.Chain) (r *spec.Round, a
 }
 
 // Followed returns the newest height that was agreed while a mirror was in touch with the beacon. It fails as
-// [Server.NewestHeld] does, or if the server does not say, as a member does not.
+// [Server.NewestHeld] does. It is 0 if the server does not say, as a member does not.
 func (s Server) Followed(ctx context.Context, c *spec.Chain) (height uint64, err error) {
 	var word string
 	s.onHeader = func(h http.Header) { word = h.Get(api.FollowedHeader) }
-	if _, err := s.round(ctx, c, newestHeld); err != nil {
+	if _, err := s.round(ctx, c, newestHeld); err != nil || word == "" {
 		return 0, err
 	}
 	return strconv.ParseUint(word, 10, 64)

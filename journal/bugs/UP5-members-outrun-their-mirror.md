@@ -1,0 +1,13 @@
+# UP5: Restored members voted while their only mirror was catching up
+
+**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatIsCatchingUpHasNotAnswered`
+
+**How it showed.** Three real members of four returned on snapshots. Their one `restore-from` mirror started with them on an empty disk, and pinned a mirror that had every block. It held the true chain within 2 s, but they had voted by then, and rounds got second values (P1). That showed in 2 plain runs of 6, and in 4 of 5 with the pin paused briefly.
+
+**Cause.** [XK1](XK1-empty-mirror-lifts-the-guard.md) let a mirror that says "catching up" count as having answered, since "nobody is then left to hear". But that mirror has yet to hear its own upstreams.
+
+**Fix.** Such a mirror has not answered. The member still copies what it has, and asks again. That cannot deadlock, since a mirror catches up from members that do not vote yet. Waiting 20 s more would only have made the race longer.
+
+**Cost.** A listed mirror that never catches up, as when its pin and half of its upstreams are dead, counts like a dead one.
+
+**What is left.** After that fork, members that moved on to the true chain went on serving their false rounds, and only logged that a seal names another. No test shows this, and it takes [M1](M1-old-disk-fork.md) first.
