@@ -59,10 +59,12 @@ func TestAWatchOnASlowExportGoesOnToTheNextTile(t *testing.T) {
 }
 
 func TestABurstAtAnExportThatClosesEachConnectionIsAnsweredInTime(t *testing.T) {
-	onFakeClock(t, func(t *testing.T) {
-		advanceTo(300)
-		wantBurstInTime(t, startMirrors(t, 1, slow(50*time.Millisecond, exported(404, ""))).clientOf(reader()))
-	})
+	for status, page := range map[int]string{404: "", 400: "", 200: "<html>"} {
+		bubble(t, http.StatusText(status), func(t *testing.T) {
+			advanceTo(300)
+			wantBurstInTime(t, startMirrors(t, 1, slow(50*time.Millisecond, exported(status, page))).clientOf(reader()))
+		})
+	}
 }
 
 func wantBurstInTime(t *testing.T, c *client.Client) {

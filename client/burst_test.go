@@ -13,6 +13,17 @@ import (
 	"tallyglass.example/tallyglass/client"
 )
 
+// atADistance has each socket take a round trip to open.
+func atADistance(roundTrip time.Duration) client.Option {
+	return client.AdjustTransport(func(transport *http.Transport) {
+		dial := transport.DialContext
+		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			time.Sleep(roundTrip)
+			return dial(ctx, network, address)
+		}
+	})
+}
+
 // wantBurstAnswered is for a mirror whose answers are empty.
 func wantBurstAnswered(t *testing.T, c *client.Client) {
 	var reads sync.WaitGroup
@@ -28,17 +39,10 @@ func wantBurstAnswered(t *testing.T, c *client.Client) {
 
 func TestAMirrorsDistanceIsNotTakenForItsLoad(t *testing.T) {
 	const roundTrip = 600 * time.Millisecond
-	far := client.AdjustTransport(func(transport *http.Transport) {
-		dial := transport.DialContext
-		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-			time.Sleep(roundTrip)
-			return dial(ctx, network, address)
-		}
-	})
 	onFakeClock(t, func(t *testing.T) {
 		advanceTo(1000)
 		all := startMirrors(t, 1, slow(roundTrip, always(200, nil)))
 		all[0].handshakeTime.Store(int64(roundTrip))
-		wantBurstAnswered(t, all.client(far))
+		wantBurstAnswered(t, all.client(atADistance(roundTrip)))
 	})
 }

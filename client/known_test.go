@@ -53,6 +53,13 @@ func TestMirrorsThatRestartBetweenTwoRoundsDelayNoLease(t *testing.T) {
 	})
 }
 
+func TestAVeryDistantClientThatLosesItsDatagramsKeepsThePromise(t *testing.T) {
+	if known.Bug(t, "UC2b", `round \d+ came [\d.]+s late`) {
+		return
+	}
+	loseDatagrams(t, 700*time.Millisecond)
+}
+
 func TestABurstAtADistantMirrorIsAnswered(t *testing.T) {
 	if known.Bug(t, "G7", `too many requests`) {
 		return

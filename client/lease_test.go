@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -36,6 +37,7 @@ type lessors struct {
 	change  func(*lease.Answer) (lost bool) // if set, it sees each datagram on its way
 	started atomic.Int64                    // a restart forgets every lease and cookie
 	asks    atomic.Int64
+	deaf    atomic.Bool // asks are lost
 	sockets sync.Map
 }
 
@@ -99,6 +101,9 @@ func (s *socket) send(a lease.Answer) {
 
 func (s *socket) Write(b []byte) (int, error) {
 	s.asks.Add(1)
+	if s.deaf.Load() {
+		return len(b), nil
+	}
 	ask := chaintest.Must(lease.ParseAsk(b))
 	a := lease.Answer{Kind: lease.KindStatus, Token: ask.Token, Serial: ask.Serial, Number: ask.Number, Cookie: s.cookie(),
 		Copy: copyIn(served(s.head())), Committee: network().Newest().ID(), UnixMilli: time.Now().UnixMilli()}
@@ -365,4 +370,28 @@ func TestMirrorsThatStopAndStartBetweenTwoRoundsDelayNoLease(t *testing.T) {
 			watch(t, c, first, first+4, 250*time.Millisecond)
 		}
 	})
+}
+
+func TestADistantClientThatLosesItsDatagramsKeepsThePromise(t *testing.T) {
+	loseDatagrams(t, 300*time.Millisecond)
+}
+
+func loseDatagrams(t *testing.T, roundTrip time.Duration) {
+	for _, count := range []int{1, 3} {
+		for _, lost := range []string{"all", "asks"} {
+			bubble(t, fmt.Sprint(count, " mirrors, ", lost), func(t *testing.T) {
+				l := &lessors{head: current}
+				l.change = func(*lease.Answer) bool { return lost == "all" && l.deaf.Load() }
+				all := startMirrors(t, count, offering(slow(roundTrip, upTo(current))))
+				for _, m := range all {
+					m.handshakeTime.Store(int64(roundTrip))
+				}
+				c := all.clientOf(reader(), l.option(t), atADistance(roundTrip))
+				advanceTo(1)
+				watch(t, c, 2, 20, time.Minute)
+				l.deaf.Store(true)
+				watch(t, c, 21, 50, promised-period)
+			})
+		}
+	}
 }

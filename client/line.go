@@ -232,11 +232,11 @@ func (l *line) dialsDue(now time.Duration) int {
 	case slices.ContainsFunc(l.conns, (*connection).isFree):
 	case hasImpatient(&l.pressing):
 		return 1
-	case l.servesFiles.Load() && l.answeredAt >= l.dialledAt: // such a server may close after every answer
-		return max(0, min(l.reads.Len(), mostConnections-open))
 	case l.prompt && open > 0 && forBurst > 0 && now-l.reads.Front().Value.(*turn).since >= hedge:
 		l.prompt = false
 		return forBurst
+	case l.servesFiles.Load() && l.answeredAt >= l.dialledAt: // such a server may close after every answer
+		return max(0, min(l.reads.Len(), mostConnections-open))
 	case open < mostConnections && hasImpatient(&l.reads):
 		l.redialAt = max(l.redialAt, now) + redialEvery
 		return 1

@@ -165,7 +165,6 @@ func (a *answer) refusal() ([]byte, error) {
 		err = unavailable(fmt.Errorf("status %d, %.200q", response.StatusCode, problem.Detail))
 	}
 	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden {
-		a.line.servesFiles.Store(true)
 		return nil, noSuchFile{err}
 	} else if c := a.line.client; path == latestPath && problem.Held > 0 && problem.Held < c.oldestCurrent() {
 		return nil, staleRefusal{err, c.servers[a.line.server], problem.Held}

@@ -657,6 +657,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [TP2](bugs/TP2-relay-starts-late.md) | A relay took over 5 s to start if its first mirrors hung | fixed | a tester |
 | [TP3](bugs/TP3-unavailable-for-stale.md) | In a deep halt, `Latest` gave no `StaleError` | fixed | a tester |
 | [KB29](bugs/KB29-long-lineage-of-an-export.md) | Clients could not read a lineage of over 2 MiB from an export | fixed | a developer |
+| [UC2b](bugs/UC2b-lost-datagrams-cost-over-5-s.md) | When datagrams stopped, a distant Go client had over 5 s without a round | fixed in part | a tester |
+| [UC3](bugs/UC3-export-still-read-once-a-second.md) | An export was still read once a second if a missing file got a page or 400 | fixed | a tester |
 | [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
 | [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |
 | [YA3](bugs/YA3-spare-is-not-taken-up.md) | An office did not register a batch of which only the spare was left | fixed | a tester |

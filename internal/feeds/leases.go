@@ -13,8 +13,8 @@ const (
 	// A round is missed once it is this much later than the last one was.
 	missedAfter Millis = 100
 
-	// A silent lease gives way to a stream after so many asks in vain, if the client is starved, or else after
-	// mostAsks.
+	// A silent lease gives way to a stream after so many asks in vain, if the client is starved. After mostAsks any
+	// lease does, even if its copies still come, since it will run out.
 	starvedAsks, mostAsks = 2, 7
 	// A mirror whose stream works, but which has not answered mostAsks, is next asked after about this long.
 	blockedPause Millis = 600_000
@@ -72,6 +72,9 @@ func (m *Machine) stepLeases(event Event) (wake Millis) {
 			m.askLease(f)
 		}
 		wake = min(wake, m.askTime(f, sound), m.regainTime(f))
+		if f.leased {
+			wake = min(wake, f.silentAt)
+		}
 	}
 	return min(wake, m.fetchMissing())
 }
@@ -103,7 +106,7 @@ func (m *Machine) takeDatagram(f *feed, event Event) {
 	switch {
 	case event.Kind == Copy:
 		f.copies, f.silentAt = f.copies+1, m.now+m.silence()
-		f.relied = f.relied || (f.copies >= proof && !event.Late && f.shown <= m.newest)
+		f.relied = f.relied || (f.copies >= proof && f.asks == 0 && !event.Late && f.shown <= m.newest)
 	case event.Kind == Granted && f.asks > 0:
 		f.asks, f.ended = 0, false
 		if m.now >= f.silentAt { // a mere renewal does not put off the next copy, and nor does a round that was asked for
@@ -115,7 +118,7 @@ func (m *Machine) takeDatagram(f *feed, event Event) {
 	default:
 		return
 	}
-	f.leased = f.relied
+	f.leased = f.relied && f.asks < mostAsks
 	if f.leased && f.stream != nil {
 		m.close(f, false)
 	}
@@ -128,6 +131,8 @@ func (m *Machine) askTime(f *feed, sound int) Millis {
 	switch {
 	case f.leased && sound <= kept && m.isSound(f) && f.askedAt < soon: // so few copies may well all be lost
 		return min(at, soon)
+	case f.leased && f.place == 0 && f.askedAt < m.starvedAt:
+		return min(at, m.starvedAt)
 	case f.leased || !f.relied:
 		return at
 	}
@@ -164,6 +169,9 @@ func (m *Machine) retryTime(f *feed) Millis {
 	return min(f.retryAt, f.askedAt+leastPause+f.slack)
 }
 
+// roundTrip is a guess, from a dial that took about four of them.
+func (f *feed) roundTrip() Millis { return f.slack / 2 }
+
 func (m *Machine) askLease(f *feed) {
 	pause := min(answerTime<<min(f.asks, mostAsks), mostPause)
 	f.asks++
@@ -171,22 +179,23 @@ func (m *Machine) askLease(f *feed) {
 	if !f.relied && f.asks >= mostAsks {
 		pause = blockedPause
 	}
-	f.askedAt, f.retryAt = m.now, m.now+pause+1+m.below(pause/2)+f.slack
+	f.askedAt, f.retryAt = m.now, m.now+max(pause, f.roundTrip())+1+m.below(pause/2)
 	m.do(Action{Kind: Lease, Mirror: f.mirror, Rank: m.rank(f)})
 }
 
 // leaseGivesWayAt returns from when a mirror may be dialled. Each dial follows an ask that has had its time, so a crowd
 // finds by datagrams that its mirrors are back, and makes no handshakes.
 func (m *Machine) leaseGivesWayAt(f *feed) Millis {
+	answeredAt := f.askedAt + max(answerTime, f.roundTrip())
 	switch {
 	case !f.relied:
 		return 0
 	case f.leased || f.asks < starvedAsks || f.dialledAt > f.askedAt:
 		return Never
 	case f.asks < mostAsks:
-		return max(f.askedAt+answerTime+f.slack, m.starvedAt)
+		return max(answeredAt, m.starvedAt)
 	}
-	return f.askedAt + answerTime + f.slack
+	return answeredAt
 }
 
 // fetchMissing reads the rounds that datagrams have skipped, and returns when to try again. It asks the mirrors that
