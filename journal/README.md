@@ -318,7 +318,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [NC1](bugs/NC1-lotto-told-to-draw-again.md) | An honest lotto was told to draw again | fixed | a tester |
 | [PG13](bugs/PG13-smaller-faults-of-the-page.md) | Smaller faults of the page | partly fixed | a tester |
 | [KB6](bugs/KB6-guesses-at-private-data.md) | Hashes confirm guesses at private data | open | a review |
-| [XL1](bugs/XL1-formats-fool-the-checker.md) | Formats disguised a row from the checker | fixed, but for a row of formulas | a tester |
+| [XL1](bugs/XL1-formats-fool-the-checker.md) | Formats disguised a row from the checker | partly fixed | a tester |
 | [TO1](bugs/TO1-tar-of-two-chains.md) | `keys destroy` shredded another chain's keys in the same archive | fixed | a tester |
 | [TG3](bugs/TG3-buyer-accepts-a-drawn-ticket.md) | A buyer with a slow clock accepted a ticket that was drawn | fixed | a tester |
 | [TO5](bugs/TO5-formats-still-disguise-tickets.md) | Formats with a comma, a point or a condition still disguised a row | fixed | a tester |
@@ -505,7 +505,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [NO6](bugs/NO6-node-office-cannot-reopen.md) | A Node office could not open a large batch that it had written | fixed | a tester |
 | [OF1](bugs/OF1-accepted-match-called-false.md) | `match compare` called another player's accepted match false | fixed | a tester |
 | [XO1](bugs/XO1-old-batch-plans-refused.md) | A released batch's own plans were refused if their keys had capitals | fixed | a tester |
-| [XO2](bugs/XO2-shortened-file-retired.md) | An office retired a file that was shorter than its batch, and did not join two copies | fixed | a tester |
+| [XO2](bugs/XO2-shortened-file-retired.md) | An office retired a file that was shorter than its batch, and did not join two copies | partly fixed | a tester |
 | [TO2](bugs/TO2-live-copy-misses-a-batch.md) | A copy of a running office lacked a whole batch | fixed | a tester |
 | [TO3](bugs/TO3-damaged-head-is-not-joined.md) | A damaged first line lost tickets, though a backup beside it had that line | fixed | a tester |
 | [TO4](bugs/TO4-restore-frees-the-lock.md) | Unpacking a backup over a running office freed its lock | fixed | a tester |
@@ -620,7 +620,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) | A beacon that had shrunk learned no address, and erased no key | fixed | two testers |
 | [CO2](bugs/CO2-bad-bit-in-the-address-book.md) | One bad bit in the book of addresses took a member out | fixed | a tester |
 | [CO3](bugs/CO3-moved-and-dead-halt.md) | With f members moved, f dead ones halt a committee of 3f + 1 | open | a tester |
-| [OT9](bugs/OT9-old-peers-file-overrules.md) | An old list of peers overrules a learned address for ever | open | a tester |
+| [OT9](bugs/OT9-old-peers-file-overrules.md) | An old list of peers overruled a learned address for ever | fixed | a tester |
+| [KB9](bugs/KB9-three-hundred-starve.md) | Three hundred members under attack opened no round on 32 cores | open | the benchmark |
+| [KB10](bugs/KB10-crowded-cores-at-120.md) | On crowded cores, 120 members put rounds over 5 s apart | open | the fault scenarios |
+| [KB11](bugs/KB11-flood-slows-heights.md) | Under a flood, a height can take longer than its block lasts | open | the fault scenarios |
+| [KB16](bugs/KB16-whole-blocks-in-a-large-committee.md) | Colluders can keep whole blocks out of a large committee | open | a review |
+| [KB18](bugs/KB18-members-stay-without-records.md) | Beyond f faults, members can stay without signing records | open | a review |
+| [KB19](bugs/KB19-chain-for-draws-is-late.md) | Faulty members make the rounds of a chain for draws late | open | the benchmark of draws |
+| [KB20](bugs/KB20-loose-ends-of-the-tests.md) | A leaver's test failed on crowded cores, and three loose ends | fixed in part | CI and a review |
 | [NO2](bugs/NO2-documented-command-deleted.md) | A command that the released manual names was deleted | fixed | a tester |
 | [KB21](bugs/KB21-briefs-load-loses-reads.md) | The brief's own load loses reads and deliveries | open | a tester |
 | [KB23](bugs/KB23-flood-fills-every-block.md) | A stranger can fill every block | open | a review |
@@ -659,11 +666,23 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB29](bugs/KB29-long-lineage-of-an-export.md) | Clients could not read a lineage of over 2 MiB from an export | fixed | a developer |
 | [UC2b](bugs/UC2b-lost-datagrams-cost-over-5-s.md) | When datagrams stopped, a distant Go client had over 5 s without a round | fixed in part | a tester |
 | [UC3](bugs/UC3-export-still-read-once-a-second.md) | An export was still read once a second if a missing file got a page or 400 | fixed | a tester |
+| [UD1](bugs/UD1-series-deadline-is-false.md) | The page gave a series a deadline that was a day too late | fixed | a tester |
+| [UD2](bugs/UD2-announced-lotto-takes-early-bets.md) | An announced lotto took bets while its sales were open | fixed | a tester |
+| [UD3](bugs/UD3-slow-link-accepts-a-drawn-ticket.md) | A buyer with a slow clock and a slow link accepted a drawn ticket | fixed | a tester |
+| [UD4](bugs/UD4-keno-counts-other-columns.md) | A keno's stakes, dates and total were taken for marked numbers | fixed | a tester |
+| [UD5](bugs/UD5-true-files-are-red.md) | The page was red for files that it had saved itself | fixed | a tester |
+| [UD6](bugs/UD6-ticket-files-get-two-verdicts.md) | The page and the command judged a ticket's file differently | fixed | a tester |
+| [UD7](bugs/UD7-spare-stays-short.md) | After a restore over a running office, the spare stayed short | fixed | a tester |
+| [UD8](bugs/UD8-destroy-shreds-other-keys.md) | `keys destroy` shredded an archive that also held an operator's key | fixed | a tester |
 | [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
 | [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |
 | [YA3](bugs/YA3-spare-is-not-taken-up.md) | An office did not register a batch of which only the spare was left | fixed | a tester |
 | [CV1](bugs/CV1-small-volume-keeps-its-canary.md) | A small test volume kept the length of an unsynced file | fixed | CI |
 | [UO1](bugs/UO1-emptied-store-still-vouches.md) | A mirror that had lost its store vouched for old disks | fixed | a tester |
+| [UC1](bugs/UC1-tickets-round-needs-no-majority.md) | A ticket's round needed no majority | fixed | a tester |
+| [UO2](bugs/UO2-tls-renewal-leftovers.md) | A TLS renewal doubled the key's file, and `health` could not read two keys | fixed | a tester |
+| [UP4](bugs/UP4-newcomer-waits-20-s.md) | A newcomer with a dead mirror abstained for 20 s at its handover | fixed | a tester |
+| [UP3](bugs/UP3-second-halt-waits-for-a-dead-mirror.md) | After some halts, restarted members wait for a dead mirror | open | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |

@@ -52,7 +52,7 @@ func (k *Checker) Accept(ctx context.Context, t *draw.Ticket) error {
 // latestWait is short, since a ticket may close within seconds, and a client may wait for confirmations for ever.
 const latestWait = 2 * time.Second
 
-// clockLag also asks for the latest round, which has longer to come than the answers to the client's survey.
+// clockLag also asks for the latest round, since the client's survey may be ten seconds old.
 // A beacon that has halted, or has not begun, proves nothing about the clock.
 func (k *Checker) clockLag(ctx context.Context) (lag time.Duration) {
 	brief, cancel := context.WithTimeout(ctx, latestWait)
@@ -165,6 +165,8 @@ func (k *Checker) round(ctx context.Context, number uint64) (*beacon.Round, erro
 		round, err := k.client.Get(ctx, number)
 		if errors.Is(err, client.ErrNotYet) || errors.Is(err, client.ErrOverdue) {
 			return nil, false, nil
+		} else if err == nil {
+			round, err = k.client.Confirm(ctx, round)
 		}
 		return round, true, err
 	})
@@ -173,6 +175,9 @@ func (k *Checker) round(ctx context.Context, number uint64) (*beacon.Round, erro
 func (k *Checker) awaitRound(ctx context.Context, number uint64) (*beacon.Round, error) {
 	return k.awaitedRounds.get(ctx, k.life, number, func(ctx context.Context) (*beacon.Round, bool, error) {
 		round, err := k.client.Wait(ctx, number)
+		if err == nil {
+			round, err = k.client.Confirm(ctx, round)
+		}
 		return round, true, err
 	})
 }

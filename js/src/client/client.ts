@@ -70,7 +70,7 @@ const MOST_TILES = 8;
 const SETTLING = 250;
 /** How overdue a round may be before the one before it is stale. */
 const TOLERANCE = 3000;
-/** How long a silent server can hold up a check of the clock, and for how long one such check serves all callers. */
+/** How long a check of the clock waits for all servers, and how long it waits for the first and serves all callers. */
 const [SURVEY_TIME, SURVEY_LIFE] = [1000, 10_000];
 /** How long a server has to prove the stale round that it has named. */
 const HELD_TIME = 2500;
@@ -448,6 +448,14 @@ export class Client {
   }
 
   /**
+   * Returns a round of this client's once it is fit to decide a draw: over half of the servers, or a pinned one, must
+   * hold its block. The round that a stamp names is given only so, but a ticket's may be a later one.
+   */
+  async confirm(round: Round, { signal }: CallOptions = {}): Promise<Round> {
+    return this.#confirm(round, this.#hearings.now(), signal, true);
+  }
+
+  /**
    * The seal of a round's block, which exists about a lookahead before the round. Until then it fails with not-yet.
    * It waits for confirmations, as a stamp does.
    */
@@ -501,15 +509,21 @@ export class Client {
   /**
    * How many milliseconds slow the servers' latest rounds prove the clock to be, at least. It asks every server, since
    * `latest` takes the first round that is current by the clock, and a server that is behind has one for a slow clock.
-   * It waits a second at most, and asks again only after ten.
+   * It waits a second for all, or up to ten for the first, and asks again only after ten.
    */
   async clockLag({ signal }: CallOptions = {}): Promise<number> {
     const began = this.#servers.now();
     if (!this.#survey || began < this.#survey.began || began - this.#survey.began >= SURVEY_LIFE) {
-      const proofs = this.#servers.urls.map((_, mirror) => {
-        const over = AbortSignal.timeout(SURVEY_TIME);
-        return orAbort(this.#lagBy(this.#servers.getter(mirror, over)), over).catch(() => 0);
-      });
+      const [brief, long] = [AbortSignal.timeout(SURVEY_TIME), AbortSignal.timeout(SURVEY_LIFE)];
+      const over = new AbortController();
+      const endWith = (limit: AbortSignal) => (limit.aborted ? over.abort() : (limit.onabort = () => over.abort()));
+      endWith(long);
+      const hear = async (mirror: number) => {
+        const lag = await orAbort(this.#lagBy(this.#servers.getter(mirror, over.signal)), over.signal);
+        endWith(brief);
+        return lag;
+      };
+      const proofs = this.#servers.urls.map((_, mirror) => hear(mirror).catch(() => 0));
       this.#survey = { began, slow: Promise.all(proofs).then((lags) => Math.max(...lags)) };
     }
     return orAbort(this.#survey.slow, signal);
