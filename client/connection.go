@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,6 +29,7 @@ type connection struct {
 	// distance is how long its socket took to open. A kernel answers that, so it does not show how busy the server is.
 	distance time.Duration
 
+	spoilt         atomic.Bool // it takes no more requests, and is closed when its last has ended
 	users, streams int
 	lasts          time.Duration // while it is idle
 	idle           *time.Timer
@@ -35,10 +37,10 @@ type connection struct {
 
 func (c *connection) isFree() bool { return c.users < c.room && !c.isDraining() }
 
-// isDraining reports whether an HTTP/2 server will take no more requests here, as after a GOAWAY.
+// isDraining reports whether no more requests may be sent here, as after a GOAWAY of HTTP/2.
 // The connection stays open for those that are under way, and a stream may be for a minute.
 func (c *connection) isDraining() bool {
-	return c.own != nil && c.room > 1 && c.own.Available() == 0 && c.own.InFlight() < c.room
+	return c.own != nil && (c.spoilt.Load() || (c.room > 1 && c.own.Available() == 0 && c.own.InFlight() < c.room))
 }
 
 func (c *connection) isClosed() bool { return c.own != nil && c.own.Err() != nil }
@@ -54,6 +56,9 @@ func (c *connection) use(more int, lasting bool) {
 	c.users += more
 	if lasting {
 		c.lasts = idleLimit
+	}
+	if c.users == 0 && c.spoilt.Load() {
+		c.lasts = 0
 	}
 	if c.own != nil && c.users == 0 && !c.isClosed() {
 		c.idle.Reset(c.lasts)

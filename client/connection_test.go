@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -50,5 +51,35 @@ func TestAProxyIsChosenByTheServersPortToo(t *testing.T) {
 		}))
 		r, err := chaintest.Must(client.New(reader(), []string{"https://0.example.com:8443"}, options...)).Get(t.Context(), 1)
 		wantRound(t, 1, r, err)
+	})
+}
+
+func TestAFeedThatFailsCutsNoReadOnItsConnection(t *testing.T) {
+	readBesideAFeed(t, func(*http.Request) (*http.Response, error) { panic(http.ErrAbortHandler) })
+}
+
+func readBesideAFeed(t *testing.T, streams server) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(1)
+		c := startMirrors(t, 1, func(r *http.Request) (*http.Response, error) {
+			if isStream(r) {
+				return streams(r)
+			}
+			response, err := honest(r)
+			if !strings.HasSuffix(r.URL.Path, "/transcript") {
+				return response, err
+			}
+			return writing(r, func(w io.Writer) {
+				io.CopyN(w, response.Body, 1)
+				pause(r, 2*time.Second)
+				io.Copy(w, response.Body)
+			})
+		}, offeringHTTP2).client()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		time.AfterFunc(step, func() { c.Wait(ctx, 2) })
+		if _, err := c.Transcript(ctx, 1); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -60,6 +60,13 @@ func TestAVeryDistantClientThatLosesItsDatagramsKeepsThePromise(t *testing.T) {
 	loseDatagrams(t, 700*time.Millisecond)
 }
 
+func TestAFeedThatIsSilentCutsNoReadOnItsConnection(t *testing.T) {
+	if known.Bug(t, "UC6", `force closed`) {
+		return
+	}
+	readBesideAFeed(t, silent)
+}
+
 func TestABurstAtADistantMirrorIsAnswered(t *testing.T) {
 	if known.Bug(t, "G7", `too many requests`) {
 		return

@@ -57,6 +57,7 @@ func (e tooLong) Unwrap() error { return e.error }
 
 // An answer keeps its connection until it is closed.
 type answer struct {
+	ctx      context.Context // of its request
 	response *http.Response
 	line     *line
 	*turn
@@ -88,7 +89,7 @@ func (l *line) send(ctx context.Context, method, path string, onSend func()) (*a
 		}
 		sent := time.Now()
 		response, err := t.conn.http.Do(request)
-		a := &answer{response: response, line: l, turn: t}
+		a := &answer{ctx: ctx, response: response, line: l, turn: t}
 		if err == nil {
 			l.noteAnswer(a.isSuccess() && !response.Close && time.Since(sent) < 2*hedge+t.conn.distance)
 			if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && t.onDate != nil {
@@ -118,6 +119,10 @@ func (a *answer) Close() {
 	}
 	spoilt := (!a.whole || a.response.Close) && (a.conn.room == 1 || a.kind == feeding)
 	if spoilt || (isStream(a.path) && !a.isSuccess() && time.Since(a.conn.since) > idleLimit) {
+		a.conn.spoilt.Store(true)
+	}
+	// Other requests may finish first, unless the connection seems dead. They are then better sent again.
+	if a.conn.spoilt.Load() && (a.conn.room == 1 || context.Cause(a.ctx) == context.DeadlineExceeded) {
 		a.conn.close()
 	}
 	a.line.giveBack(a.turn)

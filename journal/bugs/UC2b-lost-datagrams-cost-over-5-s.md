@@ -8,7 +8,7 @@
 And it relied on a lease that it could not renew, until that ran out.
 
 **Fix.** It wakes at that moment. An ask gets 250 ms or one round trip, whichever is longer, and the first mirror is asked as soon as the round is overdue. A lease gives way to a stream after seven asks in vain,
-and replaces one only if its last ask was granted. In the tester's script, the longest of 15 gaps is now under 5 s.
+and replaces one only if its last ask was granted. In the tester's script, the longest of 15 gaps is now 4.0 s.
 
 **Cost.** A round that is 0.6 s late costs one ask from each client, which used to come at 0.75 s.
 
