@@ -53,6 +53,20 @@ func TestMirrorsThatRestartBetweenTwoRoundsDelayNoLease(t *testing.T) {
 	})
 }
 
+func TestAVeryDistantClientThatLosesItsDatagramsKeepsThePromise(t *testing.T) {
+	if known.Bug(t, "UC2b", `round \d+ came [\d.]+s late`) {
+		return
+	}
+	loseDatagrams(t, 700*time.Millisecond)
+}
+
+func TestAFeedThatIsSilentCutsNoReadOnItsConnection(t *testing.T) {
+	if known.Bug(t, "UC6", `force closed`) {
+		return
+	}
+	readBesideAFeed(t, silent)
+}
+
 func TestABurstAtADistantMirrorIsAnswered(t *testing.T) {
 	if known.Bug(t, "G7", `too many requests`) {
 		return
