@@ -619,7 +619,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CO3](bugs/CO3-moved-and-dead-halt.md) | With f members moved, f dead ones halt a committee of 3f + 1 | open | a tester |
 | [OT9](bugs/OT9-old-peers-file-overrules.md) | An old list of peers overrules a learned address for ever | open | a tester |
 | [NO2](bugs/NO2-documented-command-deleted.md) | A command that the released manual names was deleted | fixed | a tester |
-| [KB21](bugs/KB21-briefs-load-loses-reads.md) | The brief's own load loses reads and deliveries | open | a tester |
+| [KB21](bugs/KB21-briefs-load-loses-reads.md) | The brief's own load loses reads and deliveries | fixed in part | a tester |
 | [KB23](bugs/KB23-flood-fills-every-block.md) | A stranger can fill every block | open | a review |
 | [KB24](bugs/KB24-stranger-spends-the-rate.md) | Strangers can spend a server's rate and places | open | a review |
 | [KB14](bugs/KB14-two-tips-after-a-resume.md) | After a resume, colluders can split the members between two tips | open | a review |

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/httpd/socket"
-	"tallyglass.example/tallyglass/internal/sys/background"
 )
 
 // A Broadcaster delivers each of a series of numbered items to all who wait for it. A waiter has no goroutine.
@@ -29,12 +28,16 @@ type Broadcaster struct {
 	cohorts  map[wish]*cohort
 	advanced chan struct{} // is closed, and replaced, at the end of each Advance
 
-	writing sync.RWMutex // is locked during rank 0's head start, for which requests and handshakes pause
+	writing sync.RWMutex // is locked during a rank's head start, for which requests and handshakes pause
 }
 
 // headStart is the longest that rank 0 has the cores to itself. On a busy server, requests would otherwise
 // share them with the writes, which makes the item late and clears their own queue no sooner.
 const headStart = 50 * time.Millisecond
+
+// lateRank is how long after its time a rank gets a head start too. A client gives up a stream whose
+// item is three times as late, and its next handshake would add to the load that made it so.
+const lateRank = 250 * time.Millisecond
 
 // NewBroadcaster returns a broadcaster whose first item is number 0.
 func NewBroadcaster(m *Metrics) *Broadcaster {
@@ -48,8 +51,6 @@ type wave struct {
 	forms   [][]byte      // nil if the item cannot be rendered
 	end     time.Duration // about when the first of their waits would have ended
 	workers int
-	// Until then, any other work on the machine goes first, since these waiters have two better servers.
-	givesWayUntil time.Duration
 }
 
 // Advance delivers every item before next, and returns once rank 0 has them.
@@ -137,11 +138,12 @@ func (b *Broadcaster) sendFirsts(waves []*wave) {
 func (b *Broadcaster) sendRanks(waves []*wave, began time.Duration) {
 	for i, v := range waves {
 		latest := slices.MinFunc(waves[i:], func(a, b *wave) int { return cmp.Compare(a.end, b.end) }).end
-		begin := began + b.RankStep*time.Duration(v.others())
-		if v.others() >= firstLentRank {
-			v.givesWayUntil = min(latest, begin+lastRank*b.RankStep)
+		begin := min(latest, began+b.RankStep*time.Duration(v.others()))
+		if clock() < begin+lateRank {
+			b.sendAt(begin, v)
+		} else {
+			b.sendFirsts(waves[i : i+1])
 		}
-		b.sendAt(min(latest, begin), v)
 	}
 }
 
@@ -165,9 +167,6 @@ func (b *Broadcaster) sendAt(begin time.Duration, v *wave) (finished <-chan stru
 		if i%batch == 0 {
 			b.awaitWrites() // in a backlog, the next item's rank 0 may be due already
 		}
-		if (i+1)%(batch/4) == 0 && clock() < v.givesWayUntil {
-			background.GiveWay()
-		}
 		v.serve(w, i)
 	})
 }
@@ -187,7 +186,7 @@ func (v *wave) serve(w *socket.Worker, i int) {
 	c.Serve(w)
 }
 
-// awaitWrites returns once rank 0 has no head start.
+// awaitWrites returns once no rank has a head start.
 func (b *Broadcaster) awaitWrites() {
 	b.writing.RLock()
 	defer b.writing.RUnlock()

@@ -364,3 +364,25 @@ func TestEachWaitEndsAtItsOwnTime(t *testing.T) {
 	s.broadcast(1, []byte("one"))
 	long.want("one", "true false")
 }
+
+// The test holds the gate open, as a worker does for a moment, so a head start cannot begin and stays to be seen.
+func TestReadsPauseForARankThatIsLate(t *testing.T) {
+	s := startServer(t, "plain", ranked(time.Hour, func(int) {}))
+	c := s.dial().ask("/7")
+	s.awaitWaiters(1)
+	waves, gate := s.broadcaster.takeWaves(2), &s.broadcaster.writing
+	waves[0].forms = [][]byte{NewDocument([]byte("one"), binaryType).Answer(CacheAsk)}
+	gate.RLock()
+	letGo := sync.OnceFunc(gate.RUnlock)
+	defer letGo()
+	go s.broadcaster.sendRanks(waves, clock()-lateRank)
+	s.eventually("reads are shut out", func() bool {
+		open := gate.TryRLock()
+		if open {
+			gate.RUnlock()
+		}
+		return !open
+	})
+	letGo()
+	c.want("one")
+}

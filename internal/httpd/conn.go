@@ -154,6 +154,7 @@ func (c *Conn) Serve(w *socket.Worker) {
 			c.answer()
 			c.endpoint.loans.review(c)
 			c.noteFootprint()
+			c.giveWayToCrowd()
 		} else {
 			c.waiter.then = nil
 			c.finish(then.Resume(c.waiter.served))

@@ -70,6 +70,7 @@ type Endpoint struct {
 	broadcaster *Broadcaster
 	newHandler  func(*Conn) Handler
 
+	began      time.Time
 	conns      *fairSet[*Conn]
 	loans      *loans
 	files      chan struct{}  // holds a token for each socket that is open
@@ -84,7 +85,7 @@ type Endpoint struct {
 
 // NewEndpoint calls newHandler once for each connection, so that a request needs no allocation.
 func NewEndpoint(l Limits, m *Metrics, b *Broadcaster, newHandler func(*Conn) Handler) *Endpoint {
-	e := &Endpoint{limits: l, metrics: m, broadcaster: b, newHandler: newHandler}
+	e := &Endpoint{limits: l, metrics: m, broadcaster: b, newHandler: newHandler, began: time.Now()}
 	e.handshakes = newHandshakeQueue(spareCores())
 	e.conns = newFairSet[*Conn](l.Connections, l.PerAddress)
 	e.loans = newLoans()

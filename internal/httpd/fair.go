@@ -12,7 +12,7 @@ import (
 // A fairSet shares a bounded number of places among networks. While there is
 // room, anybody may take as many as they like, so a proxy that speaks for
 // thousands needs no exception. Once it is full, a newcomer takes a place that was only lent,
-// or else one from the network that holds the most, or failing that an idle one.
+// or else one from a network that holds very many, or an idle one, or at last one from the network that holds the most.
 //
 // Networks are compared from the widest down. Otherwise the holder of an IPv6
 // /48 could pass for 65,536 clients.
@@ -26,6 +26,7 @@ type fairSet[T any] struct {
 	mu       sync.Mutex
 	root     network
 	networks map[netip.Prefix]*network
+	inVain   uint // searches in a row that found no idle place
 }
 
 // A network counts the places that are held from within one prefix.
@@ -127,16 +128,24 @@ func (s *fairSet[T]) victim(newcomer []netip.Prefix) (p place, ok bool) {
 		}
 		largest := within.parts[0]
 		if largest.held > s.heldBy(prefix)+1 {
-			largest = largest.largestAddress()
-			if p, ok := s.idlePlace(largest); ok {
-				return p, true
+			address := largest.largestAddress()
+			p, ok = s.idlePlace(address, idleSearch)
+			if !ok && largest.held <= s.ordinary() {
+				p, ok = s.anyIdlePlace(newcomer)
 			}
-			return place{network: largest, element: largest.places.Back()}, true
+			if !ok {
+				p = place{network: address, element: address.places.Back()}
+			}
+			return p, true
 		}
 		within = s.networks[prefix]
 	}
 	return s.anyIdlePlace(newcomer)
 }
+
+// ordinary is how many places a network may get, and keep in use, for as long as others have idle ones. An office's
+// clients share an address, and would otherwise lose their only streams while everybody else kept two.
+func (s *fairSet[T]) ordinary() int { return min(turnSize, s.limit/256) }
 
 // hog returns the network that holds the most, if that is over a quarter of all places, and otherwise the zero prefix.
 // While there is one, the others keep their lent places. Or one stranger could take every client's further stream.
@@ -175,29 +184,38 @@ func (s *fairSet[T]) takeFromLargest(within netip.Prefix) (item T, ok bool) {
 
 // anyIdlePlace looks at the newcomer's own address, then in its network, and then in the others.
 //
-// It spares networks that hold fewer than the newcomer's, give or take one client's connections. Otherwise
-// a few hogs could close everybody's spare connection again and again, and each would cost a handshake.
+// A network that holds more than is ordinary spares those that hold fewer, give or take one client's connections.
+// Otherwise a few hogs could close everybody's spare connection again and again, and each would cost a handshake.
+//
+// Each search in vain halves the next, so a server that has nothing to give refuses a crowd at little cost.
 func (s *fairSet[T]) anyIdlePlace(newcomer []netip.Prefix) (p place, ok bool) {
 	const margin = 4
-	fewest := s.heldBy(newcomer[0]) - margin
+	fewest, looks := s.heldBy(newcomer[0])-margin, max(leastSearch, idleSearch>>s.inVain)
+	if s.heldBy(newcomer[0]) < s.ordinary() {
+		fewest = 0
+	}
 	for _, within := range []*network{s.networks[newcomer[len(newcomer)-1]], s.networks[newcomer[0]], &s.root} {
-		for looked := 0; within != nil && !ok && looked < idleSearch; {
+		for looked := 0; within != nil && !ok && looked < min(looks, 4*within.held); {
 			n := within
 			for len(n.parts) > 0 && (n.parent != &s.root || n.held >= fewest) {
 				n = n.parts[rand.IntN(len(n.parts))]
 			}
-			p, ok = s.idlePlace(n) // of which there is none, unless n is an address
+			p, ok = s.idlePlace(n, looks) // of which there is none, unless n is an address
 			looked += max(1, n.places.Len())
 		}
+	}
+	s.inVain++
+	if ok {
+		s.inVain = 0
 	}
 	return p, ok
 }
 
-// idleSearch bounds each search for an idle place.
-const idleSearch = 128
+// These bound each search for an idle place.
+const leastSearch, idleSearch = 3, 128
 
-func (s *fairSet[T]) idlePlace(n *network) (p place, ok bool) {
-	for range min(idleSearch, n.places.Len()) {
+func (s *fairSet[T]) idlePlace(n *network, looks int) (p place, ok bool) {
+	for range min(looks, n.places.Len()) {
 		e := cmp.Or(n.next, n.places.Front())
 		n.next = e.Next()
 		if s.idle(e.Value.(T)) {

@@ -69,7 +69,7 @@ type SharedBody struct {
 	Edition any // for one that changes; it must be comparable
 
 	Keep   bool // after its last reader has left
-	Urgent bool // it is rendered without queueing, so few documents may be urgent at a time
+	Urgent bool // it is never queued or refused, so few documents may be urgent at a time
 	Render func() (*Document, error)
 }
 
@@ -81,6 +81,8 @@ func (c *Conn) SendShared(q *Queue, s SharedBody, caching string) error {
 		c.Charge(len(doc.Body))
 		c.Send(doc, caching)
 		return nil
+	} else if !s.Urgent && c.isOverloaded() {
+		return errBusy
 	}
 	c.Detach()
 	entry := bodies.open(key)

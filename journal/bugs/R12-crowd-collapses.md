@@ -56,4 +56,4 @@ A client that is new or late still dials every mirror, because its hearing must,
 Hundreds of clients that share one core are still late after a halt, by up to 20 s in those runs. That time now goes mostly to checking the overdue rounds.
 And [the benchmark's 40,000 waiters collapsed once](../trusted-benchmark.md#the-faults-which-collapsed-before-they-began) as they arrived.
 A small run did the same, and [the cause there was the load's own](../full-cores.md): its requests waited behind its handshakes. `TestACrowdsRequestsDoNotWaitForItsOtherHandshakes` holds the fix.
-After a crash of all mirrors, on one machine with them, those waiters still need 11.7 s.
+After a crash of all mirrors, on one machine with them, those waiters still needed 11.7 s. [KB21](KB21-briefs-load-loses-reads.md) has the causes of that.

@@ -32,6 +32,9 @@ const (
 	oldRounds = 16384
 	// hedge is how long a reader gives a silent server before it asks another.
 	hedge = 250 * time.Millisecond
+	// stalled is how long a read may take before it goes to a third server, while two are silent. That too is the Go
+	// client's rule, for those are more likely busy than bad.
+	stalled = 2500 * time.Millisecond
 	// promptTries follow each other at once. Further ones are a hedge apart, or readers would spin while all servers are down.
 	promptTries = 8
 	// maxStragglers keeps a process within its open files.
@@ -125,7 +128,7 @@ func (p *pacer) pace() {
 		p.noteBehind(p.chain.RoundAt(next.at), next.queued.Sub(next.at))
 		p.unfinished++
 		if !p.pools[home].offer(next) {
-			p.count(next, failed, Forever)
+			p.abandon(next)
 		}
 	}
 	if p.next.Before(p.end) {
@@ -138,11 +141,11 @@ func (p *pacer) pace() {
 // failRest counts the reads that have had all their time, once the loop has ended.
 func (p *pacer) failRest() {
 	for ; p.next.Before(p.end); p.next = p.schedule.after(p.next) {
-		p.count(read{at: p.next}, failed, Forever)
+		p.abandon(read{at: p.next})
 	}
 	for _, pool := range p.pools {
 		for pool.waiting.length > 0 {
-			p.count(pool.waiting.pop(), failed, Forever)
+			p.abandon(pool.waiting.pop())
 		}
 		for _, r := range pool.readers {
 			if r.tries > 0 {
@@ -150,6 +153,12 @@ func (p *pacer) failRest() {
 			}
 		}
 	}
+}
+
+// abandon fails a read that never had a connection, so that no server could answer or refuse it.
+func (w *worker) abandon(r read) {
+	w.tally.Counts[unsent]++
+	w.count(r, failed, Forever)
 }
 
 func (w *worker) count(r read, result outcome, took time.Duration) {
@@ -201,6 +210,7 @@ type reader struct {
 	read   read
 	sent   time.Time // when this try began
 	tries  int       // 0 while it is free
+	silent int       // servers that this read has left for their silence
 	hedged bool      // whether this try leaves a silent server, as the Go client does
 	paused bool      // it is about to try again
 	known  uint64    // the newest round that the server had served when this try began
@@ -223,7 +233,7 @@ func (r *reader) begin(next read, now time.Time) {
 		r.conn.close()
 		r.at = r.pool.home
 	}
-	r.read, r.tries = next, 1
+	r.read, r.tries, r.silent = next, 1, 0
 	r.try(now)
 }
 
@@ -232,10 +242,13 @@ func (r *reader) try(now time.Time) {
 	r.connect()
 	r.sent = now
 	r.hedged, r.known = len(r.servers) > 1 && r.tries <= len(r.servers), r.conn.server.newest.Load()
-	if r.hedged {
-		r.timer.Set(now.Add(hedge))
-	} else {
+	switch {
+	case !r.hedged:
 		r.timer.Set(now.Add(Grace))
+	case r.silent == 1:
+		r.timer.Set(now.Add(stalled - hedge))
+	default:
+		r.timer.Set(now.Add(hedge))
 	}
 	if r.read.kind != notYet && r.read.round > r.known {
 		r.tally.Counts[ahead]++
@@ -276,13 +289,14 @@ func (r *reader) expired() {
 		r.paused = false
 		r.try(now)
 		return
-	case !r.hedged || !r.conn.dialled:
+	case !r.hedged:
 		r.conn.close()
 	case !r.conn.begun && r.leaveBehind():
 		r.conn = nil
+		r.silent++
 	default: // a server that has begun is not silent
 		r.hedged = false
-		r.timer.Set(now.Add(Grace - hedge))
+		r.timer.Set(r.sent.Add(Grace))
 		return
 	}
 	r.settle(failed, now)

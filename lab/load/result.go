@@ -33,6 +33,7 @@ const (
 	connected
 	resumed
 	starved
+	unsent
 	outcomes
 )
 
@@ -137,6 +138,7 @@ type Result struct {
 	Answered int64   `json:"reads_answered"`
 	Refused  int64   `json:"reads_refused"`     // 404, 429 or 503, at the last try
 	Failed   int64   `json:"reads_failed"`      // no answer at all
+	Unsent   int64   `json:"reads_unsent"`      // those of them that never left the load
 	Retried  int64   `json:"reads_retried"`     // at another server
 	Stale    int64   `json:"stale_latest"`      // older than a round that the same server had served
 	NoLatest int64   `json:"no_latest_in_halt"` // answered with a 503, as the API has it
@@ -207,7 +209,7 @@ func (t *tally) result() *Result {
 		Streams: n[streamsAsked], Copies: n[copies], FromSecond: n[fromSecond], Connected: n[connected], Resumed: n[resumed],
 		Verified: t.Verified, Wrong: n[wrong], Examples: t.Examples[:min(len(t.Examples), maxExamples)],
 		Late: t.Late.Times(), Queued: t.Queued.Times(), Cores: t.CPU / max(t.Window.Seconds(), 1),
-		UnreadAnswers: t.UnreadAnswers.Times(), UnreadRounds: t.UnreadRounds.Times(), tally: t,
+		UnreadAnswers: t.UnreadAnswers.Times(), UnreadRounds: t.UnreadRounds.Times(), Unsent: n[unsent], tally: t,
 	}
 	var reads, lag, arrival Histogram
 	for _, round := range t.Rounds {
@@ -260,6 +262,9 @@ func (r *Result) Print(w io.Writer) {
 	if r.Answered+r.Refused+r.Failed > 0 {
 		row("reads\t%d answered, %.0f a second; %d refused, %d failed, %d retried, %d stale, %d ahead of their server",
 			r.Answered, float64(r.Answered)/r.Seconds, r.Refused, r.Failed, r.Retried, r.Stale, r.Ahead)
+		if r.Unsent > 0 {
+			row("  of those that failed\t%d were never sent, for want of a free connection", r.Unsent)
+		}
 		row("read time\t%v", r.Read)
 		row("  of which, at p99\tsent late %v ms, queued for a connection %v ms (%.0f%% the load's doing), answer unread %v ms",
 			r.Late.P99, r.Queued.P99, 100*r.OwnQueue, r.UnreadAnswers.P99)

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -28,8 +29,11 @@ const (
 	// A nap is at most this part of the time that the clients leave between their requests.
 	// So those who ask again as soon as they are answered are not slowed.
 	napPart = 4
-	// batchesPerYield lets the process's other goroutines in. As many full ones in a row call for another worker.
+	// batchesPerYield lets the process's other goroutines in. So does each full batch, or a backlog of reads would
+	// keep broadcasts, handshakes and the listener from the cores. As many full ones in a row call for another worker.
 	batchesPerYield = 8
+	// markerID names a loop's marker in its events, and no socket.
+	markerID = -1
 )
 
 // A Poller watches connections, and serves those that are parked when bytes arrive.
@@ -50,6 +54,11 @@ type loop struct {
 	helpers atomic.Int32
 	working sync.WaitGroup
 	closed  atomic.Bool
+
+	// The kernel reports events in the order in which they came. To learn how long that line is, a busy
+	// loop puts an eventfd at its end.
+	marker   int
+	markedAt atomic.Int64 // counted from started; 0 unless the marker is in the line
 
 	mu      sync.RWMutex
 	sockets map[int]*polled // not by descriptor, since a late event could name one that was used again
@@ -81,11 +90,19 @@ func newLoop() (*loop, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}
-	err = errors.Join(unix.SetNonblock(sleep, true), unix.EpollCtl(sleep, unix.EPOLL_CTL_ADD, epoll, &unix.EpollEvent{}))
+	marker, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(epoll), unix.Close(sleep))
 	}
-	return &loop{epoll: epoll, sleep: os.NewFile(uintptr(sleep), "epoll"), sockets: map[int]*polled{}}, nil
+	marked := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: markerID}
+	err = errors.Join(unix.SetNonblock(sleep, true),
+		unix.EpollCtl(sleep, unix.EPOLL_CTL_ADD, epoll, &unix.EpollEvent{}),
+		unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, marker, &marked))
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(epoll), unix.Close(sleep), unix.Close(marker))
+	}
+	file := os.NewFile(uintptr(sleep), "epoll")
+	return &loop{epoll: epoll, sleep: file, marker: marker, sockets: map[int]*polled{}}, nil
 }
 
 // Close stops the workers. Every watched connection must have been closed.
@@ -95,6 +112,7 @@ func (p *Poller) Close() {
 		l.sleep.Close()
 		l.working.Wait()
 		unix.Close(l.epoll)
+		unix.Close(l.marker)
 	}
 }
 
@@ -208,7 +226,7 @@ func (b *batch) step(w *Worker) bool {
 func (b *batch) refill() bool {
 	l := b.loop
 	b.taken++
-	if b.taken%batchesPerYield == 0 {
+	if b.taken%batchesPerYield == 0 || b.count == batchSize {
 		b.yield()
 	}
 	for !b.poll() && !b.helper && !l.closed.Load() {
@@ -222,10 +240,13 @@ func (b *batch) refill() bool {
 		}
 	}
 	l.awaitGate()
-	b.full++
-	if b.count < batchSize {
+	if b.count == batchSize {
+		b.full++
+		l.mark()
+	} else {
 		b.full = 0
-	} else if b.full >= batchesPerYield {
+	}
+	if b.full >= batchesPerYield {
 		l.addHelper()
 	}
 	now := time.Since(started)
@@ -236,9 +257,25 @@ func (b *batch) refill() bool {
 		b.sockets[i] = s
 		if s != nil {
 			b.note(now - time.Duration(s.lastEvent.Swap(int64(now))))
+		} else if event.Fd == markerID {
+			l.markedAt.Store(0)
 		}
 	}
 	return b.count > 0
+}
+
+// mark puts the marker at the end of the line, unless it is in it.
+func (l *loop) mark() {
+	if l.markedAt.CompareAndSwap(0, int64(time.Since(started))) {
+		_, _ = unix.Write(l.marker, binary.NativeEndian.AppendUint64(nil, 1)) // its counter has 64 bits
+	}
+}
+
+func (p *polled) behind() time.Duration {
+	if at := p.loop.markedAt.Load(); at != 0 {
+		return time.Since(started) - time.Duration(at)
+	}
+	return 0
 }
 
 var started = time.Now()

@@ -12,6 +12,7 @@ package socket
 import (
 	"net"
 	"sync/atomic"
+	"time"
 )
 
 // A Worker is a goroutine that serves one connection after another.
@@ -62,6 +63,7 @@ type direct interface {
 	net.Conn
 	tryWrite([]byte) int
 	announce()
+	behind() time.Duration
 	shutdown()
 	unsent() int
 	resetOnClose()
@@ -94,6 +96,14 @@ func (c *Conn) Detach() {
 
 // Polled reports whether the connection can be parked.
 func (c *Conn) Polled() bool { return c.direct != nil }
+
+// Behind returns how long some connection has been waiting for the poller that serves this one, at the least.
+func (c *Conn) Behind() time.Duration {
+	if c.direct == nil {
+		return 0
+	}
+	return c.direct.behind()
+}
 
 // Park gives the connection up until bytes arrive or its read deadline passes. It
 // fails if the caller should read instead.

@@ -6,6 +6,7 @@ package eventloop
 import (
 	"container/heap"
 	"context"
+	"net/netip"
 	"sync"
 	"time"
 )
@@ -32,6 +33,8 @@ type Loop struct {
 	timers    timers
 	deferred  tasks
 	dials     tasks
+	further   map[netip.Addr]tasks // the dials of each address that has one among those
+	clock     clock
 	stopped   bool
 	raw, text []byte // what was just read from a socket, and the same decrypted
 
@@ -46,7 +49,8 @@ func New() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Loop{Tick: tick, poller: p, raw: make([]byte, 64<<10), text: make([]byte, 16<<10)}, nil
+	return &Loop{Tick: tick, poller: p, further: map[netip.Addr]tasks{},
+		raw: make([]byte, 64<<10), text: make([]byte, 16<<10)}, nil
 }
 
 // Run works until [Loop.Stop] or the end of ctx, and then closes every socket.
@@ -59,6 +63,7 @@ func (l *Loop) Run(ctx context.Context) {
 	for !l.stopped {
 		events := l.poller.wait(patience)
 		began := time.Now()
+		l.clock.work(began)
 		for _, e := range events {
 			heard = began
 			l.handle(e)
@@ -70,6 +75,7 @@ func (l *Loop) Run(ctx context.Context) {
 		}
 		l.fireTimers()
 		if l.deferred.run(taskChunk) && l.dials.run(dialChunk) && !l.stopped {
+			l.clock.rest(time.Now())
 			sleep(l.Tick - time.Since(began))
 			if began.Sub(heard) > alert {
 				patience = l.timers.untilNext()

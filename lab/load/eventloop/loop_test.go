@@ -130,3 +130,35 @@ func TestACrowdsRequestsDoNotWaitForItsOtherHandshakes(t *testing.T) {
 		t.Errorf("%d requests were not made, and the server had %d connections for %d", left, accepted.Load(), crowd)
 	}
 }
+
+func TestEveryAddressDialsOnceBeforeAnyDialsAgain(t *testing.T) {
+	l := chaintest.Must(New())
+	defer l.close()
+	var order []byte
+	for _, host := range []byte{1, 1, 1, 2, 2, 3} {
+		l.queueDial(netip.AddrFrom4([4]byte{127, 0, 0, host}), func() { order = append(order, host) })
+	}
+	for !l.dials.run(dialChunk) {
+	}
+	if !slices.Equal(order, []byte{1, 2, 3, 1, 2, 1}) || len(l.further) > 0 {
+		t.Errorf("the order was %v, and %d addresses are remembered", order, len(l.further))
+	}
+}
+
+func TestTheListeningClockStandsStillWhileTheLoopIsBehind(t *testing.T) {
+	l := chaintest.Must(New())
+	l.Defer(func() {
+		began, listened := time.Now(), l.Listening()
+		l.AfterListening(2*longestWork, func() {
+			if took := time.Since(began); took < 4*longestWork {
+				t.Errorf("a limit ran out after %v, most of which the loop had lost", took)
+			}
+			l.Stop()
+		})
+		time.Sleep(3 * longestWork)
+		if counted := l.Listening().Sub(listened); counted > longestWork {
+			t.Errorf("%v of a stall were counted", counted)
+		}
+	})
+	l.Run(t.Context())
+}
