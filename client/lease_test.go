@@ -36,6 +36,20 @@ type lessors struct {
 	change  func(*lease.Answer) (lost bool) // if set, it sees each datagram on its way
 	started atomic.Int64                    // a restart forgets every lease and cookie
 	asks    atomic.Int64
+	sockets sync.Map
+}
+
+// restart has every mirror stop in good order, and start again at once.
+func (l *lessors) restart() {
+	for key := range l.sockets.Range {
+		s := key.(*socket)
+		s.mu.Lock()
+		if time.Now().Before(s.until) && s.leased.Cookie == s.cookie() {
+			s.send(*lease.Farewell(s.leased.Token))
+		}
+		s.mu.Unlock()
+	}
+	l.started.Add(1)
 }
 
 func (l *lessors) option(t *testing.T) client.Option {
@@ -45,6 +59,7 @@ func (l *lessors) option(t *testing.T) client.Option {
 		}
 		s := &socket{lessors: l, in: make(chan []byte, 100)}
 		s.ctx, s.cancel = context.WithCancel(context.Background())
+		l.sockets.Store(s, true)
 		go s.sendCopies()
 		return s, nil
 	})
@@ -320,5 +335,34 @@ func TestAGapThatDatagramsCannotMendIsReadAtOnce(t *testing.T) {
 			}})
 		watch(t, c, 11, 19, time.Minute)
 		watch(t, c, 20, 20, period)
+	})
+}
+
+// The mirrors get their rounds in pairs, and send a copy only of the second.
+func TestLaterGapsWaitForNoDatagramsThatHaveFailedBefore(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c, _ := onLeases(t, &lessors{change: func(a *lease.Answer) bool { return a.Kind == lease.KindOpenings },
+			head: func() uint64 { return max(min(10, current()), current()/2*2) }})
+		waited := 0
+		for first := uint64(11); first < 50; first += 2 {
+			if watch(t, c, first, first+1, promised); time.Since(c.Due(first+1)) > 2*step {
+				waited++
+			}
+		}
+		if waited > 6 { // each of the three mirrors may fail twice
+			t.Errorf("%d of 20 gaps waited for datagrams", waited)
+		}
+	})
+}
+
+func TestMirrorsThatStopAndStartBetweenTwoRoundsDelayNoLease(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		l := &lessors{head: current}
+		c, _ := onLeases(t, l)
+		for first := uint64(11); first < 100; first += 5 {
+			time.Sleep(period - 4*step)
+			l.restart()
+			watch(t, c, first, first+4, 250*time.Millisecond)
+		}
 	})
 }

@@ -23,27 +23,33 @@ func (f *Fetcher) Behind(height uint64) bool {
 	if len(f.Servers) == 0 {
 		return false
 	}
-	level := int(f.copied.Load()) // read first, so that the height includes what they have shown
-	heard := level + int(f.lagging.Load())
-	if (level == 0 && heard < len(f.Servers)) || f.waitBegan.Load() == nil {
-		f.waitBegan.Store(new(time.Now()))
-	}
+	heardAll := f.HearsPeers() // first, so that the height includes what they have shown
 	known := f.knownHeight()
 	// The newest height may need this member's vote after all, if only colluders hold its block.
-	return height < known || (f.awaitsServers() && (height == known || heard < len(f.Servers)))
+	return height < known || (f.awaitsServers() && (height == known || !heardAll))
 }
 
-// vouchesThrough returns the greatest height at which a server's word that the chain ends there counts. ok is false if
-// there is none. A mirror that has only caught up may have done so from restored members, so it must have been in touch
-// while that block was agreed, or the one before: the last may have been on its way when all lost power.
-func (f *Fetcher) vouchesThrough(ctx context.Context, s *upstream.Server) (height uint64, ok bool) {
-	followed, says, err := s.Followed(ctx, f.Chain)
-	if refusal, refused := errors.AsType[*upstream.Refusal](err); refused && refusal.NotYet {
-		return math.MaxUint64, f.Hearings.Now().Before(f.Chain.Due(1))
-	} else if err != nil || !says {
-		return math.MaxUint64, err == nil
+// HearsPeers begins the wait for the other servers, or begins it again if none counts yet. It reports whether all
+// have answered. A newcomer calls it before it has a seat, so that its first height need not wait.
+func (f *Fetcher) HearsPeers() (heardAll bool) {
+	level := int(f.copied.Load())
+	heardAll = level+int(f.lagging.Load()) >= len(f.Servers)
+	if (level == 0 && !heardAll) || f.waitBegan.Load() == nil {
+		f.waitBegan.Store(new(time.Now()))
 	}
-	return followed + 1, followed > 0
+	return heardAll
+}
+
+// vouchesFor returns the heights at which a server's word that the chain ends there counts. ok is false if there are
+// none. A mirror that has only caught up may have done so from restored members, so it must have been in touch while
+// that block was agreed, or the one before: the last may have been on its way when all lost power.
+// One that was in touch for a later block has lost its store.
+func (f *Fetcher) vouchesFor(ctx context.Context, s *upstream.Server) (least, most uint64, ok bool) {
+	followed, err := s.Followed(ctx, f.Chain)
+	if refusal, refused := errors.AsType[*upstream.Refusal](err); refused && refusal.NotYet {
+		return 0, math.MaxUint64, f.Hearings.Now().Before(f.Chain.Due(1))
+	}
+	return followed, followed + 1, err == nil && followed > 0
 }
 
 // HoldsUp reports whether the servers are why a member that has heard its peers does not vote yet.

@@ -14,6 +14,7 @@ import (
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
@@ -96,6 +97,21 @@ func TestNoFailureOfItsServersLetsAMemberVote(t *testing.T) {
 	}
 }
 
+func TestANewcomerWaitsForADeadMirrorBeforeItsFirstHeight(t *testing.T) {
+	for _, otherCounts := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := withSilentServer(t)
+			if otherCounts {
+				f.copied.Add(1)
+			}
+			f.HearsPeers()
+			if time.Sleep(serversWait); f.Behind(1) == otherCounts {
+				t.Errorf("its other mirror counts: %v, and it abstains: %[1]v", otherCounts)
+			}
+		})
+	}
+}
+
 // A mirror that has just started on an empty disk answers, and knows that it may lack what it has served.
 func TestAServerThatIsCatchingUpEndsNoWaitForTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -113,12 +129,20 @@ func TestAServerThatIsCatchingUpEndsNoWaitForTheOthers(t *testing.T) {
 
 // The member is back at height 5, and so is the one mirror that answers. The other may have newer blocks.
 func TestAMirrorThatHasOnlyCaughtUpEndsNoWaitForTheOthers(t *testing.T) {
-	for followed, counts := range map[uint64]bool{0: false, 3: false, 4: true, 5: true} {
+	for followed, counts := range map[uint64]bool{0: false, 3: false, 4: true, 5: true, 6: false, 17: false} {
 		mirror := apitest.Start(t, func(c *api.Config) { c.Followed = func() uint64 { return followed } })
 		mirror.Open(16)
 		if level := weigh(t, mirror); level != counts {
 			t.Errorf("a mirror that has followed height %d of 5 counts: %v", followed, level)
 		}
+	}
+}
+
+// It may be a restored member, or a proxy may have dropped the header.
+func TestAServerThatDoesNotSayWhatItHasFollowedEndsNoWaitForTheOthers(t *testing.T) {
+	server := apitest.Start(t)
+	if server.Open(16); weigh(t, server) {
+		t.Error("it counts")
 	}
 }
 
@@ -130,6 +154,17 @@ func TestAMirrorWithNoRoundCountsOnlyUntilOneIsDue(t *testing.T) {
 	}
 	if mirror.SetClock(apitest.Network().Due(1)); weigh(t, mirror) {
 		t.Error("it counts, though another may hold rounds")
+	}
+}
+
+// A member cannot tell this from the last case of the test above, so only one of the two can pass.
+func TestAChainThatStartsLateBeginsThoughAMirrorIsDown(t *testing.T) {
+	if known.Bug(t, "TP1", "the member waits for its other mirror") {
+		return
+	}
+	mirror := apitest.Start(t)
+	if mirror.SetClock(apitest.Network().Due(5)); !weigh(t, mirror) {
+		t.Error("the chain has not begun, and the member waits for its other mirror")
 	}
 }
 

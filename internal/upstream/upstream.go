@@ -146,9 +146,9 @@ func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]by
 		s.onHeader(response.Header)
 	}
 	body := bytes.NewBuffer(make([]byte, 0, min(max(0, response.ContentLength), history.ServerAnswer)+bytes.MinRead))
-	content := io.LimitReader(response.Body, int64(limit)+1)
+	var content io.Reader = response.Body
 	if response.Header.Get("Content-Encoding") == "gzip" { // an object store sends a file as it was uploaded
-		content, err = gzip.NewReader(content)
+		content, err = gzip.NewReader(io.LimitReader(content, packedLimit(limit)))
 		if err != nil {
 			return nil, err
 		}
@@ -159,6 +159,10 @@ func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]by
 	}
 	return body.Bytes(), err
 }
+
+// packedLimit bounds the gzip form of so many bytes, which is the longer one if they are few or random.
+// A byte can take nine bits, and the header can hold a file's name.
+func packedLimit(limit int) int64 { return int64(limit) + int64(limit)/4 + 4<<10 }
 
 func wrongLength(what string) error {
 	return fmt.Errorf("%w answer: %s has the wrong length", spec.ErrMalformed, what)
@@ -207,15 +211,14 @@ func (s Server) NewestHeld(ctx context.Context, c *spec.Chain) (r *spec.Round, a
 }
 
 // Followed returns the newest height that was agreed while a mirror was in touch with the beacon. It fails as
-// [Server.NewestHeld] does. Members, and mirrors of earlier releases, do not say.
-func (s Server) Followed(ctx context.Context, c *spec.Chain) (height uint64, says bool, err error) {
+// [Server.NewestHeld] does, or if the server does not say, as a member does not.
+func (s Server) Followed(ctx context.Context, c *spec.Chain) (height uint64, err error) {
 	var word string
 	s.onHeader = func(h http.Header) { word = h.Get(api.FollowedHeader) }
-	if _, err := s.round(ctx, c, newestHeld); err != nil || word == "" {
-		return 0, false, err
+	if _, err := s.round(ctx, c, newestHeld); err != nil {
+		return 0, err
 	}
-	height, err = strconv.ParseUint(word, 10, 64)
-	return height, true, err
+	return strconv.ParseUint(word, 10, 64)
 }
 
 // Status returns a member's view of the beacon, which nothing can prove.

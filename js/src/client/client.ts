@@ -5,7 +5,7 @@ import type { Seal } from "../beacon/seal.js";
 import type { Shares } from "../beacon/shares.js";
 import type { Transcript } from "../beacon/transcript.js";
 import { fromHex } from "../bytes.js";
-import { isLack, TallyglassError } from "../errors.js";
+import { isLack, type ServerFailure, TallyglassError } from "../errors.js";
 import { hex, parse } from "../json.js";
 import { CLAIM_SIZE, readClaim } from "../registry/claim.js";
 import { parseId } from "../registry/id.js";
@@ -51,8 +51,11 @@ export class StaleError extends TallyglassError {
     readonly round: Round,
     /** How overdue the round after it is, in milliseconds. */
     readonly late: number,
+    /** The servers' refusals, if none of them can tell a halt from being cut off. */
+    failures?: readonly ServerFailure[],
   ) {
-    super("stale", `the newest round is ${round.round}, and the next is ${(late / 1000).toFixed(1)} s overdue`);
+    const overdue = (late / 1000).toFixed(1);
+    super("stale", `the newest round is ${round.round}, and the next is ${overdue} s overdue`, failures);
   }
 }
 
@@ -67,8 +70,10 @@ const MOST_TILES = 8;
 const SETTLING = 250;
 /** How overdue a round may be before the one before it is stale. */
 const TOLERANCE = 3000;
-/** How long a silent server can hold up a check of the clock, and for how long one such check serves all callers. */
+/** How long a check of the clock waits for all servers, and how long it waits for the first and serves all callers. */
 const [SURVEY_TIME, SURVEY_LIFE] = [1000, 10_000];
+/** How long a server has to prove the stale round that it has named. */
+const HELD_TIME = 2500;
 /** How long before a round is due the client prepares for it. */
 const LEAD = 20_000;
 /** How often a hidden page asks for a round that its clock calls early. No stream would show it that the clock is slow. */
@@ -194,7 +199,8 @@ export class Client {
     const { now } = this.#servers;
     const wanted = this.roundAt(now() - SETTLING);
     const acceptable = () => this.roundAt(now() - TOLERANCE);
-    const stale = (round: Round) => new StaleError(round, now() - +this.due(round.round + 1));
+    let refusals: readonly ServerFailure[] = [];
+    const stale = (round: Round) => new StaleError(round, now() - +this.due(round.round + 1), refusals);
     const query = (enough: () => number): Query<void> => ({
       what: "the latest round",
       path: "/v1/rounds/latest",
@@ -206,8 +212,13 @@ export class Client {
       },
     });
     const ask = (query: Query<void>) =>
-      this.#ask(query, signal).catch((error) => {
-        if (!(error instanceof TallyglassError && error.is("stale"))) throw error;
+      this.#ask(query, signal).catch(async (error) => {
+        if (!isServers(error)) throw error;
+        const named = error.failures.filter(({ error: { held = 0 } }) => held > 0 && held < acceptable());
+        await this.#readHeld(named, signal);
+        if (error.is("stale")) return;
+        if (named.length === 0 || !this.#newest) throw error;
+        refusals = error.failures;
       });
     const calledAt = this.#hearings.now();
     let believed = false;
@@ -232,6 +243,20 @@ export class Client {
     const newest = await this.#confirm(this.#newest!, calledAt, signal);
     if (newest.round < acceptable()) throw stale(newest);
     return newest;
+  }
+
+  /** Learns the rounds that servers hold but will not call the latest, since nobody confirms a halt to them. */
+  async #readHeld(refusals: ServerFailure[], signal?: AbortSignal): Promise<void> {
+    const ended = new AbortController();
+    const read = async ({ url, error: { held = 0 } }: ServerFailure) => {
+      if (held <= (this.#newest?.round ?? 0)) return;
+      const get = this.#servers.getter(this.#servers.urls.indexOf(url), ended.signal);
+      const body = await get(`/v1/rounds/${held}`, MAX_ROUND);
+      await this.#seals.screen(body, get, held);
+      this.#verifyRound(body);
+    };
+    const reads = Promise.all(refusals.map((refusal) => read(refusal).catch(falseIfServers)));
+    await orAbort(Promise.race([reads, sleep(HELD_TIME, ended.signal)]), signal).finally(() => ended.abort());
   }
 
   /** A round, as soon as it exists. This outlasts halts of the beacon and failures of every server. */
@@ -423,6 +448,14 @@ export class Client {
   }
 
   /**
+   * Returns a round of this client's once it is fit to decide a draw: over half of the servers, or a pinned one, must
+   * hold its block. The round that a stamp names is given only so, but a ticket's may be a later one.
+   */
+  async confirm(round: Round, { signal }: CallOptions = {}): Promise<Round> {
+    return this.#confirm(round, this.#hearings.now(), signal, true);
+  }
+
+  /**
    * The seal of a round's block, which exists about a lookahead before the round. Until then it fails with not-yet.
    * It waits for confirmations, as a stamp does.
    */
@@ -476,15 +509,21 @@ export class Client {
   /**
    * How many milliseconds slow the servers' latest rounds prove the clock to be, at least. It asks every server, since
    * `latest` takes the first round that is current by the clock, and a server that is behind has one for a slow clock.
-   * It waits a second at most, and asks again only after ten.
+   * It waits a second for all, or up to ten for the first, and asks again only after ten.
    */
   async clockLag({ signal }: CallOptions = {}): Promise<number> {
     const began = this.#servers.now();
     if (!this.#survey || began < this.#survey.began || began - this.#survey.began >= SURVEY_LIFE) {
-      const proofs = this.#servers.urls.map((_, mirror) => {
-        const over = AbortSignal.timeout(SURVEY_TIME);
-        return orAbort(this.#lagBy(this.#servers.getter(mirror, over)), over).catch(() => 0);
-      });
+      const [brief, long] = [AbortSignal.timeout(SURVEY_TIME), AbortSignal.timeout(SURVEY_LIFE)];
+      const over = new AbortController();
+      const endWith = (limit: AbortSignal) => (limit.aborted ? over.abort() : (limit.onabort = () => over.abort()));
+      endWith(long);
+      const hear = async (mirror: number) => {
+        const lag = await orAbort(this.#lagBy(this.#servers.getter(mirror, over.signal)), over.signal);
+        endWith(brief);
+        return lag;
+      };
+      const proofs = this.#servers.urls.map((_, mirror) => hear(mirror).catch(() => 0));
       this.#survey = { began, slow: Promise.all(proofs).then((lags) => Math.max(...lags)) };
     }
     return orAbort(this.#survey.slow, signal);
