@@ -629,7 +629,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB19](bugs/KB19-chain-for-draws-is-late.md) | Faulty members make the rounds of a chain for draws late | open | the benchmark of draws |
 | [KB20](bugs/KB20-loose-ends-of-the-tests.md) | A leaver's test failed on crowded cores, and three loose ends | fixed in part | CI and a review |
 | [NO2](bugs/NO2-documented-command-deleted.md) | A command that the released manual names was deleted | fixed | a tester |
-| [KB21](bugs/KB21-briefs-load-loses-reads.md) | The brief's own load loses reads and deliveries | open | a tester |
+| [KB21](bugs/KB21-briefs-load-loses-reads.md) | The brief's own load loses reads and deliveries | fixed in part | a tester |
 | [KB23](bugs/KB23-flood-fills-every-block.md) | A stranger can fill every block | open | a review |
 | [KB24](bugs/KB24-stranger-spends-the-rate.md) | Strangers can spend a server's rate and places | open | a review |
 | [KB14](bugs/KB14-two-tips-after-a-resume.md) | After a resume, colluders can split the members between two tips | open | a review |
