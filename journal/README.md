@@ -668,7 +668,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UC3](bugs/UC3-export-still-read-once-a-second.md) | An export was still read once a second if a missing file got a page or 400 | fixed | a tester |
 | [UC6](bugs/UC6-feed-closes-a-shared-connection.md) | Over HTTP/2, a feed that failed cut the client's own reads | fixed in part | a tester |
 | [UD1](bugs/UD1-series-deadline-is-false.md) | The page gave a series a deadline that was a day too late | fixed | a tester |
-| [UD2](bugs/UD2-announced-lotto-takes-early-bets.md) | An announced lotto took bets while its sales were open | fixed | a tester |
+| [UD2b](bugs/UD2b-announced-lotto-takes-early-bets.md) | An announced lotto took bets while its sales were open | fixed | a tester |
 | [UD3](bugs/UD3-slow-link-accepts-a-drawn-ticket.md) | A buyer with a slow clock and a slow link accepted a drawn ticket | fixed | a tester |
 | [UD4](bugs/UD4-keno-counts-other-columns.md) | A keno's stakes, dates and total were taken for marked numbers | fixed | a tester |
 | [UD5](bugs/UD5-true-files-are-red.md) | The page was red for files that it had saved itself | fixed | a tester |
@@ -685,6 +685,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UP4](bugs/UP4-newcomer-waits-20-s.md) | A newcomer with a dead mirror abstained for 20 s at its handover | fixed | a tester |
 | [UP3](bugs/UP3-second-halt-waits-for-a-dead-mirror.md) | After some halts, restarted members wait for a dead mirror | open | a tester |
 | [UP5](bugs/UP5-members-outrun-their-mirror.md) | Restored members voted while their only mirror was catching up | fixed | a tester |
+| [VS1](bugs/VS1-only-mirror-knows-of-later-blocks.md) | Restored members voted though their only mirror knew of later blocks | fixed | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |
@@ -695,7 +696,6 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 These pages are kept as they were written. Each names the commits that it measured.
 
 - [The summary, with every target and miss](results/earlier.md), and [what the folder holds](results/README.md)
-- [Open bugs that no test shows yet](open-without-a-test.md)
 - [Checking the tests that the fixes changed](checking-the-fixes-tests.md)
 - [What the fixes of the bugs cost](what-the-fixes-cost.md)
 - [100,000 rounds against colluders](results/bias.md), and [the plan for 39 of 120](bias-side-by-side.md)

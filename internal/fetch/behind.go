@@ -43,7 +43,7 @@ func (f *Fetcher) HearsPeers() (heardAll bool) {
 type standing int
 
 const (
-	unheard standing = iota // it has failed, or is catching up, and so may be about to show more
+	unheard standing = iota // it has failed, is catching up, or knows of more than it shows
 	lagging                 // it counts only together with all the others
 	level                   // it has followed the chain to its end
 )
@@ -61,9 +61,10 @@ func (f *Fetcher) copyAndWeigh(ctx context.Context, s *upstream.Server) (standin
 	if err := f.CopyNewest(ctx, s); err != nil || (failure != nil && !holdsNone) {
 		return unheard, err
 	}
-	known := f.knownHeight()
-	if (followed > 0 && followed <= known && known <= followed+1) ||
-		(holdsNone && f.Hearings.Now().Before(f.Chain.Due(1))) {
+	switch known := f.knownHeight(); {
+	case known < followed:
+		return unheard, nil
+	case followed > 0 && known <= followed+1, holdsNone && f.Hearings.Now().Before(f.Chain.Due(1)):
 		return level, nil
 	}
 	return lagging, nil

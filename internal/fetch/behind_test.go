@@ -187,6 +187,13 @@ func TestAMirrorThatIsCatchingUpHasNotAnswered(t *testing.T) {
 	}
 }
 
+func TestAMirrorThatKnowsOfALaterBlockHasNotAnswered(t *testing.T) {
+	mirror := apitest.Start(t, func(c *api.Config) { c.Followed = func() uint64 { return 6 } })
+	if mirror.Open(16); standingOf(t, mirror) != unheard {
+		t.Error("a member that lists only this mirror would decide height 6 again")
+	}
+}
+
 func standingOf(t *testing.T, mirror *apitest.Server) standing {
 	chain := apitest.Network().AtGenesis()
 	s := chaintest.Must(store.OpenMember(t.TempDir(), t.TempDir(), chain, apitest.Quiet))

@@ -1,4 +1,4 @@
-# UD2: An announced lotto took bets while its sales were open
+# UD2b: An announced lotto took bets while its sales were open
 
 **State:** fixed. **Found by:** a tester. **Tests:** `web/test/keeping.test.js`, `cmd/tallyglass/testdata/draw_register.txt`
 
