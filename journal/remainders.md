@@ -6,7 +6,7 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | row | the case | from |
 | --- | --- | --- |
 | M1 | The guard is lifted by a mirror that went down after the snapshots, or a block before them (one run). | [XK4](bugs/XK4-mirror-vouches-for-old-disks.md) |
-| M1 | Members that have forked, and then move on to the true chain, keep serving their false rounds. | [UP5](bugs/UP5-members-outrun-their-mirror.md) |
+| M1 | Snapshots from before the first seal outrun an empty mirror. Members that have forked, and then move on to the true chain, keep serving their false rounds. | [UP5](bugs/UP5-members-outrun-their-mirror.md) |
 | M1 | `resume` is given false numbers. | [DR7](bugs/DR7-unsafe-resume.md) |
 | G3 | A mirror that returns is not heard at once. | [G3](bugs/G3-retired-keys.md) |
 | G3 | The page, a client with one mirror and an offline check can compare nothing. | [Q6](bugs/Q6-retired-keys-forge-their-past.md) |

@@ -58,11 +58,11 @@ func (f *Fetcher) copyAndWeigh(ctx context.Context, s *upstream.Server) (standin
 	followed, failure := s.Followed(ctx, f.Chain) // first, so that the copy is of a server that has caught up
 	refusal, refused := errors.AsType[*upstream.Refusal](failure)
 	holdsNone := refused && refusal.NotYet
-	if err := f.CopyNewest(ctx, s); err != nil || (failure != nil && !holdsNone) {
+	if err := f.CopyNewest(ctx, s); err != nil || (failure != nil && !refused) {
 		return unheard, err
 	}
 	switch known := f.knownHeight(); {
-	case known < followed:
+	case known < followed, refused && !holdsNone && known > 1: // before the first seal, none can catch up
 		return unheard, nil
 	case followed > 0 && known <= followed+1, holdsNone && f.Hearings.Now().Before(f.Chain.Due(1)):
 		return level, nil

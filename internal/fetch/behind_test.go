@@ -169,32 +169,32 @@ func TestAChainThatStartsLateBeginsThoughAMirrorIsDown(t *testing.T) {
 }
 
 // weigh reports whether a mirror's answer lets a member vote while its other one is away.
-func weigh(t *testing.T, mirror *apitest.Server) bool { return standingOf(t, mirror) == level }
+func weigh(t *testing.T, mirror *apitest.Server) bool { return standingOf(t, mirror, 0) == level }
 
-// Its own upstreams may be about to give it the blocks that the member has lost.
+// Its own upstreams may be about to give it the blocks that the member has lost. But on a chain that starts late, every
+// mirror is catching up until the members have sealed a block.
 func TestAMirrorThatIsCatchingUpHasNotAnswered(t *testing.T) {
 	mirror := apitest.Start(t)
-	for _, holds := range []string{"no round", "some rounds"} {
-		for behind, want := range map[bool]standing{true: unheard, false: lagging} {
-			if mirror.Behind.Store(behind); holds == "no round" {
-				mirror.SetClock(apitest.Network().Due(16))
-			}
-			if got := standingOf(t, mirror); got != want {
-				t.Errorf("it holds %s, is catching up: %v, and has standing %d", holds, behind, got)
-			}
+	mirror.SetClock(apitest.Network().Due(16))
+	mirror.Behind.Store(true)
+	for height, want := range []standing{lagging, lagging, unheard, unheard} {
+		if got := standingOf(t, mirror, uint64(height)); got != want {
+			t.Errorf("for a member at height %d, it has standing %d", height, got)
 		}
-		mirror.Open(16)
+	}
+	if mirror.Behind.Store(false); standingOf(t, mirror, 3) != lagging {
+		t.Error("it has caught up, and still does not count")
 	}
 }
 
 func TestAMirrorThatKnowsOfALaterBlockHasNotAnswered(t *testing.T) {
 	mirror := apitest.Start(t, func(c *api.Config) { c.Followed = func() uint64 { return 6 } })
-	if mirror.Open(16); standingOf(t, mirror) != unheard {
+	if mirror.Open(16); standingOf(t, mirror, 0) != unheard {
 		t.Error("a member that lists only this mirror would decide height 6 again")
 	}
 }
 
-func standingOf(t *testing.T, mirror *apitest.Server) standing {
+func standingOf(t *testing.T, mirror *apitest.Server, height uint64) standing {
 	chain := apitest.Network().AtGenesis()
 	s := chaintest.Must(store.OpenMember(t.TempDir(), t.TempDir(), chain, apitest.Quiet))
 	defer s.Close()
@@ -202,5 +202,6 @@ func standingOf(t *testing.T, mirror *apitest.Server) standing {
 	f := New(Config{Chain: chain, Store: s, Servers: servers, Member: idleMember{}, Log: apitest.Quiet})
 	defer f.Hearings.Close()
 	f.Hearings.Now = mirror.Now
+	f.Expect(height)
 	return chaintest.Must(f.copyAndWeigh(t.Context(), servers[0]))
 }
