@@ -9,7 +9,7 @@ import { HEADER_SIZE, readHeader } from "./header.js";
 import { isIncreasing } from "./member.js";
 import { Reader } from "./reader.js";
 
-export const MAX_HANDOVER = 627_192;
+export const MAX_HANDOVER = 627_224;
 
 export function readHandover(text: string) {
   if (text.length > 2 * MAX_HANDOVER) throw malformed("a handover is too long");
