@@ -686,6 +686,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UP3](bugs/UP3-second-halt-waits-for-a-dead-mirror.md) | After some halts, restarted members wait for a dead mirror | open | a tester |
 | [UP5](bugs/UP5-members-outrun-their-mirror.md) | Restored members voted while their only mirror was catching up | fixed | a tester |
 | [VS1](bugs/VS1-only-mirror-knows-of-later-blocks.md) | Restored members voted though their only mirror knew of later blocks | fixed | a tester |
+| [VS2](bugs/VS2-withdrawn-line-is-never-tried.md) | A restored line of `peers.json` overruled for good if it had once answered | fixed | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |

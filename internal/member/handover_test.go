@@ -61,7 +61,6 @@ func TestAnOperatorTakesItsSeatBackFromAThief(t *testing.T) {
 	b.wantNewBlocks(all[0], all[1], owner)
 
 	// The thief tries again, knowing of no handover. It is told the lineage, and gets no link.
-	all[0].followTo(first + 2*member.EraseAfter)
 	b.wantRounds(first+2*member.EraseAfter, first+2*member.EraseAfter, all[0], all[1])
 	chaintest.Must(0, os.WriteFile(keyfolder.SeedPath(thief.keys), stolen, 0o600))
 	chaintest.Must(0, os.RemoveAll(filepath.Join(thief.keys, "pending")))
@@ -218,7 +217,6 @@ func TestAllLoseTheirDataAfterAHandoverAndOpenItsRoundsAgain(t *testing.T) {
 		m.start()
 	}
 	unlinked := second + 3*member.EraseAfter/2 + 8
-	rest[0].followTo(unlinked)
 	b.wantRounds(unlinked, unlinked, rest...)
 	for _, m := range leavers {
 		m.start()

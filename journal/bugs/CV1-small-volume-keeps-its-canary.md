@@ -9,3 +9,5 @@
 **Fix.** Every volume gets 2 GiB of headroom, which is enough for about 250 cores. The canary's check is unchanged. The twin was in `.ci/run`, whose plain `sync` for one stage could save the canaries of another. It now syncs only the machine's own file systems.
 
 **Cost.** None: the images are sparse. The offices' power cuts now leave short files where they could leave zeros. The fault `damaged files` still adds zeros.
+
+An independent review found the tests as strict as before, but for those zeros.

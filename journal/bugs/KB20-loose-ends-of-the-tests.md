@@ -4,11 +4,12 @@
 
 **The leaver's test** had failed twice. With ten copies on one core, all ten failed, though the members kept agreeing. The test demanded spare cores in two ways.
 
-1. It gave a single wait of 90 s to a round that was 32 blocks away, and those cost about 45 s of a core. It now follows the chain there, and fails if any one round takes 90 s. Two more tests had the same wait.
+1. It gave a single wait of 90 s to a round that was 32 blocks away, and those cost about 45 s of a core. It now follows the chain there, and fails if any one round takes 90 s.
 2. With that mended, the leaver still kept its keys, in four runs of four. A leaver that has lacked an opening [stays](LO1-retired-links-close-over-lost-rounds.md) until the beacon is 64 rounds past its clock of that moment, and the starved chain was thousands behind.
    That rule protects rounds in a backlog, so it stays. The leaver's clock now runs at most a block ahead of the rounds, and its 90 s are counted in rounds.
 
-On a chain that keeps up, the leaver has the same limit as before. But the test no longer bounds the chain's speed. Four copies on one core then passed. We have no logs of the first two failures, so their cause is inferred.
+On a chain that keeps up, the leaver has the same limit as before. But the test no longer bounds the chain's speed. Two more tests have the same wait, and have never failed.
+We first changed those too. An independent review found the leaver's test as strict on erasing keys, but asked for that bound, so those two have it back. Four copies on one core then passed. We have no logs of the first two failures, so their cause is inferred.
 
 **`tallylab longchain`** once ended in a panic, unseen. A test now runs it, and verifies rounds from the store that it leaves.
 

@@ -9,3 +9,5 @@
 **Fix.** A mirror that has followed a later block than the member knows has not answered.
 
 **Cost.** A mirror that lies so holds a member up no more than a dead one does.
+
+**Replayed** on real processes: the three members abstained.

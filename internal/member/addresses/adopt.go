@@ -43,6 +43,7 @@ func NewHearingBudget() *rate.Limiter { return rate.NewLimiter(rate.Every(hearEv
 // adopt brings the book up to date with the offers, as far as the budgets allow.
 func (s *Service) adopt(ctx context.Context) {
 	entries := maps.Clone(s.Book.all())
+	s.forgetWithdrawnEdits(entries)
 	var moves, overruled []*offer
 	for _, o := range s.othersOffers() {
 		name, address := string(o.record.Name), string(o.record.Address)

@@ -29,6 +29,16 @@ func (e entry) isOnTrial(line string) bool {
 	return line != e.listed && line != e.answered && line != string(e.record.Address)
 }
 
+// forgetWithdrawnEdits sees that a line which the operator has taken back is on trial again if it returns.
+func (s *Service) forgetWithdrawnEdits(entries map[string]entry) {
+	for name, e := range entries {
+		if e.answered != s.Book.listed(name) {
+			e.answered = ""
+			entries[name] = e
+		}
+	}
+}
+
 // tryEdits goes on with the trials of the lines that overrule some offers.
 // It returns the offers whose lines have failed, and which are to be adopted again like any move.
 func (s *Service) tryEdits(ctx context.Context, entries map[string]entry, overruled []*offer) (moves []*offer) {

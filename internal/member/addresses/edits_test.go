@@ -47,6 +47,19 @@ func TestNoOutageUndoesALineThatHasAnswered(t *testing.T) {
 	})
 }
 
+func TestALineThatWasTakenBackIsTriedAgainIfItReturns(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.proxies["private:1"] = 1
+		w.overrule("private:1")
+		w.pass(offpeak.Beat)
+		w.overrule("new:1")
+		clear(w.proxies)
+		w.overrule("private:1")
+		w.pass(time.Minute)
+		w.wants(0, 1, "new:1")
+	})
+}
+
 func TestALineIsNotBlamedForAMemberThatIsDown(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.overrule("private:1")
