@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -131,5 +132,52 @@ func TestADeadMirrorHoldsUpOnlyTheFirstReadThatHasAMajority(t *testing.T) {
 		if took, asked := time.Since(start), f.lineages.Load()-before; took > 4*time.Second || asked > 18 {
 			t.Errorf("4 s of reads took %v, and %d questions", took, asked)
 		}
+	})
+}
+
+// punctual is a server whose streams give no round before it is due.
+func punctual(n *chaintest.Network) server {
+	rest := serving(n, 0)
+	return func(r *http.Request) (*http.Response, error) {
+		if isStream(r) {
+			return streamOf(r, current, func(number uint64) []byte { return n.Open(number).JSON() })
+		}
+		return rest(r)
+	}
+}
+
+// The feeds close in each break. A mirror's time runs from the call, so only what is left of it can delay the round.
+func TestAWaitAfterABreakGivesABadMirrorItsTimeBeforeTheRound(t *testing.T) {
+	// A block takes a minute, so a question covers later waits when it has long failed.
+	n := chaintest.New(1, 4, spec.Params{StartMS: changingParams.StartMS, RoundsPerEpoch: 2, EpochsPerBlock: 15})
+	bad := map[string]server{"silent": silent, "dead": dead, "failing": slow(600*time.Millisecond, always(503, nil))}
+	for how, mirror := range bad {
+		for good, bound := range map[int]time.Duration{1: 2500 * time.Millisecond, 2: 750 * time.Millisecond} {
+			for _, ahead := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second} {
+				bubble(t, fmt.Sprint(how, "/", good, " good/", ahead, " ahead"), func(t *testing.T) {
+					c := newClientOf(n, newFleet(append(slices.Repeat([]server{punctual(n)}, good), mirror)...))
+					for round := uint64(3); round < 50; round += 7 {
+						time.Sleep(time.Until(c.Due(round)) - ahead)
+						r := chaintest.Must(c.Wait(t.Context(), round))
+						if late := time.Since(r.Due); late > max(0, bound-ahead)+250*time.Millisecond {
+							t.Errorf("round %d was %v late", round, late)
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAWaitAfterABreakHearsAMirrorThatIsBackJustBeforeTheRound(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(25)
+		mirror, backIn := comingBack(dead, 700*time.Millisecond)
+		c := newClientOf(changing(), newFleet(punctual(retired()), punctual(retired()), mirror))
+		c.Get(t.Context(), 25)
+		time.Sleep(time.Until(c.Due(28)) - time.Second)
+		backIn(time.Second - step)
+		r, err := c.Wait(t.Context(), 28)
+		wantNoForgery(t, r, err)
 	})
 }
