@@ -13,5 +13,6 @@
 **Replayed** with a mirror and with a relay: no round got a second value, and all went on along the true chain.
 
 **Cost.** A listed mirror that never catches up, as when its pin and half of its upstreams are dead, counts like a dead one.
+`TestAQuorumOnOldDisksAsksItsMirrorBeforeItVotes` failed for that reason. Its "mirror" was a cut-off member, which says "catching up" for ever, so it demanded the very vote that forks here. That stand-in now answers as a mirror that has caught up. The test's checks and limits are unchanged.
 
 **What is left.** Snapshots from before the chain's first seal can still outrun a mirror that is catching up. After that fork, members that moved on to the true chain went on serving their false rounds, and only logged that a seal names another. No test shows either, and both take [M1](M1-old-disk-fork.md) first.
