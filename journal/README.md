@@ -681,7 +681,6 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CV1](bugs/CV1-small-volume-keeps-its-canary.md) | A small test volume kept the length of an unsynced file | fixed | CI |
 | [UO1](bugs/UO1-emptied-store-still-vouches.md) | A mirror that had lost its store vouched for old disks | fixed | a tester |
 | [UC7](bugs/UC7-tickets-round-needs-no-majority.md) | A ticket's round needed no majority | fixed | a tester |
-| [UC1](bugs/UC1-tickets-round-needs-no-majority.md) | A ticket's round needed no majority | fixed | a tester |
 | [UC5](bugs/UC5-wait-is-late-beside-a-hung-mirror.md) | A wait after a break was late beside one hung mirror | fixed | a tester |
 | [UO2](bugs/UO2-tls-renewal-leftovers.md) | A TLS renewal doubled the key's file, and `health` could not read two keys | fixed | a tester |
 | [UP4](bugs/UP4-newcomer-waits-20-s.md) | A newcomer with a dead mirror abstained for 20 s at its handover | fixed | a tester |
@@ -689,6 +688,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UP5](bugs/UP5-members-outrun-their-mirror.md) | Restored members voted while their only mirror was catching up | fixed | a tester |
 | [VS1](bugs/VS1-only-mirror-knows-of-later-blocks.md) | Restored members voted though their only mirror knew of later blocks | fixed | a tester |
 | [VS2](bugs/VS2-withdrawn-line-is-never-tried.md) | A restored line of `peers.json` overruled for good if it had once answered | fixed | a tester |
+| [UP6](bugs/UP6-registering-outlasts-five-blocks.md) | On a small beacon, registering can take over five blocks | open | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |
