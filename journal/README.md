@@ -689,6 +689,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [VS1](bugs/VS1-only-mirror-knows-of-later-blocks.md) | Restored members voted though their only mirror knew of later blocks | fixed | a tester |
 | [VS2](bugs/VS2-withdrawn-line-is-never-tried.md) | A restored line of `peers.json` overruled for good if it had once answered | fixed | a tester |
 | [UP6](bugs/UP6-registering-outlasts-five-blocks.md) | On a small beacon, registering can take over five blocks | open | a tester |
+| [WL1](bugs/WL1-every-listed-mirror-emptied.md) | Restored members fork if every mirror that they list was emptied too | open | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |

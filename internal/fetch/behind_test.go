@@ -194,6 +194,17 @@ func TestAMirrorThatKnowsOfALaterBlockHasNotAnswered(t *testing.T) {
 	}
 }
 
+// The mirror was emptied, and may have copied restored members.
+func TestAMirrorThatHasFollowedNothingHasNotAnswered(t *testing.T) {
+	if known.Bug(t, "WL1", "a member that lists only this mirror votes") {
+		return
+	}
+	mirror := apitest.Start(t, func(c *api.Config) { c.Followed = func() uint64 { return 0 } })
+	if mirror.Open(16); standingOf(t, mirror, 5) != unheard {
+		t.Error("a member that lists only this mirror votes")
+	}
+}
+
 func standingOf(t *testing.T, mirror *apitest.Server, height uint64) standing {
 	chain := apitest.Network().AtGenesis()
 	s := chaintest.Must(store.OpenMember(t.TempDir(), t.TempDir(), chain, apitest.Quiet))

@@ -32,9 +32,6 @@ const (
 	oldRounds = 16384
 	// hedge is how long a reader gives a silent server before it asks another.
 	hedge = 250 * time.Millisecond
-	// stalled is how long a read may take before it goes to a third server, while two are silent. That too is the Go
-	// client's rule, for those are more likely busy than bad.
-	stalled = 2500 * time.Millisecond
 	// promptTries follow each other at once. Further ones are a hedge apart, or readers would spin while all servers are down.
 	promptTries = 8
 	// maxStragglers keeps a process within its open files.
@@ -210,7 +207,6 @@ type reader struct {
 	read   read
 	sent   time.Time // when this try began
 	tries  int       // 0 while it is free
-	silent int       // servers that this read has left for their silence
 	hedged bool      // whether this try leaves a silent server, as the Go client does
 	paused bool      // it is about to try again
 	known  uint64    // the newest round that the server had served when this try began
@@ -233,7 +229,7 @@ func (r *reader) begin(next read, now time.Time) {
 		r.conn.close()
 		r.at = r.pool.home
 	}
-	r.read, r.tries, r.silent = next, 1, 0
+	r.read, r.tries = next, 1
 	r.try(now)
 }
 
@@ -242,13 +238,10 @@ func (r *reader) try(now time.Time) {
 	r.connect()
 	r.sent = now
 	r.hedged, r.known = len(r.servers) > 1 && r.tries <= len(r.servers), r.conn.server.newest.Load()
-	switch {
-	case !r.hedged:
-		r.timer.Set(now.Add(Grace))
-	case r.silent == 1:
-		r.timer.Set(now.Add(stalled - hedge))
-	default:
+	if r.hedged {
 		r.timer.Set(now.Add(hedge))
+	} else {
+		r.timer.Set(now.Add(Grace))
 	}
 	if r.read.kind != notYet && r.read.round > r.known {
 		r.tally.Counts[ahead]++
@@ -293,10 +286,9 @@ func (r *reader) expired() {
 		r.conn.close()
 	case !r.conn.begun && r.leaveBehind():
 		r.conn = nil
-		r.silent++
 	default: // a server that has begun is not silent
 		r.hedged = false
-		r.timer.Set(r.sent.Add(Grace))
+		r.timer.Set(now.Add(Grace - hedge))
 		return
 	}
 	r.settle(failed, now)

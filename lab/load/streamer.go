@@ -33,15 +33,14 @@ func (w *worker) addStreamer(i int, next uint64, connect time.Time) {
 	}
 	s.timer = w.loop.NewTimer(func() { s.step(feeds.Event{Kind: feeds.Tick}) })
 	w.at(connect, func() {
-		s.born = w.loop.Listening()
+		s.born = time.Now()
 		s.step(feeds.Event{Kind: feeds.Want, Round: next})
 	})
 }
 
 // step tells the machine of an event, and does what it answers.
 func (s *streamer) step(event feeds.Event) {
-	now := feeds.Millis(s.loop.Listening().Sub(s.born).Milliseconds())
-	actions, wake := s.machine.Step(now, event)
+	actions, wake := s.machine.Step(feeds.Millis(time.Since(s.born).Milliseconds()), event)
 	for _, action := range actions {
 		switch f := &s.feeds[action.Mirror]; action.Kind {
 		case feeds.Dial:
@@ -56,7 +55,7 @@ func (s *streamer) step(event feeds.Event) {
 			f.fetch(action.From)
 		}
 	}
-	s.timer.Set(time.Now().Add(time.Duration(min(wake-now, 1<<40)) * time.Millisecond))
+	s.timer.Set(s.born.Add(time.Duration(min(wake, 1<<40)) * time.Millisecond))
 }
 
 // A feed is a streamer's dealings with one server.
@@ -86,7 +85,7 @@ func (f *feed) connect() {
 	} else if !f.conn.open() {
 		c := f.dial(f.server, f.id, f)
 		f.conn = c
-		f.loop.AfterListening(dialLimit, func() {
+		f.at(time.Now().Add(dialLimit), func() {
 			if c.open() && !c.dialled {
 				c.Broken()
 			}

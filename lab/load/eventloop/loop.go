@@ -34,7 +34,6 @@ type Loop struct {
 	deferred  tasks
 	dials     tasks
 	further   map[netip.Addr]tasks // the dials of each address that has one among those
-	clock     clock
 	stopped   bool
 	raw, text []byte // what was just read from a socket, and the same decrypted
 
@@ -63,7 +62,6 @@ func (l *Loop) Run(ctx context.Context) {
 	for !l.stopped {
 		events := l.poller.wait(patience)
 		began := time.Now()
-		l.clock.work(began)
 		for _, e := range events {
 			heard = began
 			l.handle(e)
@@ -75,7 +73,6 @@ func (l *Loop) Run(ctx context.Context) {
 		}
 		l.fireTimers()
 		if l.deferred.run(taskChunk) && l.dials.run(dialChunk) && !l.stopped {
-			l.clock.rest(time.Now())
 			sleep(l.Tick - time.Since(began))
 			if began.Sub(heard) > alert {
 				patience = l.timers.untilNext()

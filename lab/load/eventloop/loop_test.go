@@ -144,21 +144,3 @@ func TestEveryAddressDialsOnceBeforeAnyDialsAgain(t *testing.T) {
 		t.Errorf("the order was %v, and %d addresses are remembered", order, len(l.further))
 	}
 }
-
-func TestTheListeningClockStandsStillWhileTheLoopIsBehind(t *testing.T) {
-	l := chaintest.Must(New())
-	l.Defer(func() {
-		began, listened := time.Now(), l.Listening()
-		l.AfterListening(2*longestWork, func() {
-			if took := time.Since(began); took < 4*longestWork {
-				t.Errorf("a limit ran out after %v, most of which the loop had lost", took)
-			}
-			l.Stop()
-		})
-		time.Sleep(3 * longestWork)
-		if counted := l.Listening().Sub(listened); counted > longestWork {
-			t.Errorf("%v of a stall were counted", counted)
-		}
-	})
-	l.Run(t.Context())
-}
