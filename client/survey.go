@@ -5,11 +5,12 @@ import (
 	"encoding/json"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// surveyTime is how long a silent server can hold up a check of the clock that another has answered.
+	// surveyTime is how long a silent server can hold up a check of the clock that most have answered.
 	surveyTime = time.Second
 	// surveyLife is for how long one such check serves all callers, and so the longest that it can take.
 	surveyLife = 10 * time.Second
@@ -28,8 +29,8 @@ type surveyResult struct {
 
 // ClockLag returns how slow the servers' latest rounds prove this machine's clock to be, at least. It asks every
 // server, since [Client.Latest] takes the first round that is current by the clock, and a server that is behind has
-// one for a slow clock. It waits a second for all, or up to ten for the first, and asks again only after ten.
-// If ctx ends first, it has proved nothing, and returns 0.
+// one for a slow clock. It waits a second for all, 2.5 for most and ten for the first, and asks again only
+// after ten. If ctx ends first, it has proved nothing, and returns 0.
 func (c *Client) ClockLag(ctx context.Context) time.Duration {
 	s := &c.survey
 	s.mu.Lock()
@@ -52,12 +53,17 @@ func (c *Client) runSurvey(ctx context.Context, result *surveyResult) {
 	defer close(result.done)
 	ctx, cancel := context.WithTimeout(purpose{oneOff: true}.attach(ctx), surveyLife)
 	defer cancel()
-	end, proofs := time.Now().Add(surveyTime), make(chan time.Duration, len(c.servers))
+	began, proofs := time.Now(), make(chan time.Duration, len(c.servers))
+	var heard atomic.Int64
 	for _, server := range c.servers {
 		go func() {
 			lag, isHeard := c.lagBy(ctx, server)
 			if isHeard {
-				time.AfterFunc(time.Until(end), cancel)
+				wait := stalled
+				if 2*int(heard.Add(1)) > len(c.servers) {
+					wait = surveyTime
+				}
+				time.AfterFunc(wait-time.Since(began), cancel)
 			}
 			proofs <- lag
 		}()
@@ -71,7 +77,7 @@ func (c *Client) lagBy(ctx context.Context, server string) (lag time.Duration, i
 	body, err := c.request(ctx, http.MethodGet, server, latestPath, maxRound)
 	came := c.now()
 	var doc claim
-	if err != nil || json.Unmarshal(body, &doc) != nil {
+	if err != nil || json.Unmarshal(body, &doc) != nil || doc.Round == 0 {
 		return 0, false
 	} else if doc.Round <= c.RoundAt(came) {
 		return 0, true // only a round that is early needs verifying

@@ -675,6 +675,12 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UD6](bugs/UD6-ticket-files-get-two-verdicts.md) | The page and the command judged a ticket's file differently | fixed | a tester |
 | [UD7](bugs/UD7-spare-stays-short.md) | After a restore over a running office, the spare stayed short | fixed | a tester |
 | [UD8](bugs/UD8-destroy-shreds-other-keys.md) | `keys destroy` shredded an archive that also held an operator's key | fixed | a tester |
+| [VD1](bugs/VD1-resaved-workbook-is-red.md) | A true workbook that was only saved again was red | fixed | a tester |
+| [VD2](bugs/VD2-sound-lists-are-doubted.md) | Plurals, ordinal titles and random codes were doubted | fixed | a tester |
+| [VD3](bugs/VD3-keno-still-counts-stakes.md) | A keno's titled stakes still counted as marks | fixed | a tester |
+| [VD4](bugs/VD4-quick-stale-mirror-ends-the-survey.md) | A quick mirror that was behind hid a slow clock | partly fixed | a tester |
+| [VD5](bugs/VD5-destroy-shreds-an-organisers-key.md) | `keys destroy` shredded an organiser's key in an archived key folder | fixed | a tester |
+| [XL1b](bugs/XL1b-old-claim-changes-its-verdict.md) | With only an ID, an earlier draw's stripped workbook turned amber | fixed | a review |
 | [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
 | [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |
 | [YA3](bugs/YA3-spare-is-not-taken-up.md) | An office did not register a batch of which only the spare was left | fixed | a tester |

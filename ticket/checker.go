@@ -55,12 +55,14 @@ const latestWait = 2 * time.Second
 // clockLag also asks for the latest round, since the client's survey may be ten seconds old.
 // A beacon that has halted, or has not begun, proves nothing about the clock.
 func (k *Checker) clockLag(ctx context.Context) (lag time.Duration) {
+	surveyed := make(chan time.Duration, 1)
+	go func() { surveyed <- k.client.ClockLag(ctx) }()
 	brief, cancel := context.WithTimeout(ctx, latestWait)
 	defer cancel()
 	if latest, err := k.client.Latest(brief); err == nil {
 		lag = time.Until(latest.Due)
 	}
-	return max(lag, k.client.ClockLag(ctx))
+	return max(lag, <-surveyed)
 }
 
 func (k *Checker) checkRegistered(ctx context.Context, t *draw.Ticket) error {

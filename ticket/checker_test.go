@@ -15,6 +15,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // A mirror has the rounds of the first block up to the latest, and answers after a delay.
@@ -70,6 +71,33 @@ func TestABuyerWaitsForNoConfirmationsOfTheLatestRound(t *testing.T) {
 				t.Errorf("with round %d out: %v", latest, err)
 			}
 			cancel()
+		}
+		time.Sleep(time.Hour) // for the last questions to end
+	})
+}
+
+func TestAQuickMirrorThatIsBehindDoesNotHideASlowClock(t *testing.T) {
+	buyBesideAMirrorThatIsBehind(t, 2200*time.Millisecond)
+}
+
+func TestAVerySlowMirrorShowsASlowClock(t *testing.T) {
+	if known.Bug(t, "KB3", "a closed ticket gives <nil>") {
+		return
+	}
+	buyBesideAMirrorThatIsBehind(t, 5*time.Second)
+}
+
+func buyBesideAMirrorThatIsBehind(t *testing.T, currentTakes time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		n := chaintest.New(1, 4, spec.Params{StartMS: time.Now().Add(-150 * time.Second).UnixMilli(),
+			PeriodMS: time.Minute.Milliseconds(), RoundsPerEpoch: 2, EpochsPerBlock: 2})
+		batch := draw.NewOrganiser().NewBatch(n.Reader(), time.Now())
+		must(batch.Add(dice, nil, time.Now().Add(time.Minute)))
+		via := client.WithHTTPClient(&http.Client{Transport: hosts{"behind": {n, 2, time.Millisecond},
+			"current": {n, 4, currentTakes}}})
+		c := must(client.New(n.Reader(), []string{"http://behind", "http://current"}, via))
+		if err := NewChecker(c).Accept(t.Context(), batch.Ticket(0)); !errors.Is(err, draw.ErrClosed) {
+			t.Errorf("a closed ticket gives %v", err)
 		}
 		time.Sleep(time.Hour) // for the last questions to end
 	})

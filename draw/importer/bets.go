@@ -20,7 +20,7 @@ func (r *reading) betsIn(rows []row) []Entry {
 	lotto, bets, spare := NewLotto(r.game), make([]Entry, 0, len(rows)), make([]int64, 0, 32)
 	// Two bets look the same only if their tickets do, so whole lines are kept just for the tickets that repeat.
 	tickets, lines := make(map[string]int, len(rows)), map[string]bool{}
-	doubt := func(string) error { return nil }
+	doubt := func(row) error { return nil }
 	if lotto.least < lotto.most && !r.former {
 		doubt = lotto.kenoDoubts(rows)
 	}
@@ -38,7 +38,7 @@ func (r *reading) betsIn(rows []row) []Entry {
 		ticket := keysOf(TicketOf(line), true)[0]
 		_, fault := lotto.read(spare, name)
 		if fault == nil {
-			fault = doubt(name)
+			fault = doubt(w)
 		}
 		kind, keeping, earlier := "bet", "the game's rules allow it", tickets[ticket]
 		if earlier == 0 {

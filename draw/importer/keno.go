@@ -5,28 +5,40 @@ package importer
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // kenoDoubts returns a test for the bets of a file that fit their game.
-func (l *Lotto) kenoDoubts(rows []row) func(bet string) error {
+func (l *Lotto) kenoDoubts(rows []row) func(row) error {
 	tickets := each(rows, func(w row) string { return TicketOf(betIn(w)) })
-	haveDigits, areNumbers := 2*count(tickets, holdsDigit) > len(rows), 2*count(tickets, isDigits) >= len(rows)
+	haveDigits, isCode := 2*count(tickets, holdsDigit) > len(rows), codesLike(tickets)
+	// Tickets that count up from 1 are numbers of the drum, or else some are just beyond it.
+	numbers := filter(tickets, isDigits)
+	isJustBeyond := func(ticket string) bool { return len(strings.TrimLeft(ticket, "0")) <= 3 && !l.isOnDrum(ticket) }
+	countUp := 2*len(numbers) >= len(rows) &&
+		(slices.ContainsFunc(numbers, isJustBeyond) || 2*count(numbers, l.isOnDrum) > len(numbers))
+	start := max(0, slices.IndexFunc(rows, func(w row) bool { return l.fits(betIn(w)) }))
 	var ofHeader error
-	for i := 0; i < len(rows) && !holdsDigit(tickets[i]); i++ {
-		if _, fault := l.read(nil, betIn(rows[i])); fault == nil {
-			break
-		} else if hasUnlikeTitles(rows[i]) {
+	for _, w := range rows[:start] {
+		if hasUnlikeTitles(w, rows[start]) {
 			ofHeader = fmt.Errorf("by the titles in row %d, some of its numbers may be no marks; "+
-				"remove any such column", rows[i].number)
+				"remove any such column", w.number)
 		}
 	}
-	return func(bet string) error {
+	column := maxCells
+	for _, w := range rows[start:] {
+		if at := slices.IndexFunc(w.cells, isFilled); at < column && l.fits(betIn(w)) {
+			column = at
+		}
+	}
+	return func(w row) error {
+		bet := betIn(w)
 		switch ticket := TicketOf(bet); {
-		case haveDigits && !holdsDigit(ticket):
+		case haveDigits && !holdsDigit(ticket) && (saysTotal(ticket) || !isCode(ticket)):
 			return errors.New("its ticket has no digit, unlike most, so it may be a sum")
-		case !areNumbers && isDigits(ticket) && l.isOnDrum(ticket):
+		case (!countUp || w.cell(column) == "") && isDigits(ticket) && l.isOnDrum(ticket):
 			return errors.New("its first number would be taken for its ticket")
 		case hasUnlikeSigns(bet[ticketEnd(bet):]):
 			return errors.New("different signs stand between its numbers, so some may be a date or a stake")
@@ -35,18 +47,54 @@ func (l *Lotto) kenoDoubts(rows []row) func(bet string) error {
 	}
 }
 
+var (
+	letterAfterDigit = regexp.MustCompile(`\d\D`)
+	oneCase          = regexp.MustCompile(`^(?:[A-Z\d]+|[a-z\d]+)$`)
+
+	betweenTitles = regexp.MustCompile(`[,;|]`)
+	spacedTitle   = regexp.MustCompile(`^[^ ]+|[^ ]*[^ \d] \d+\b|[^ ]+`)
+	ordinalNumber = regexp.MustCompile(`\d+\pL{0,3}|[ "]`)
+)
+
+// codesLike returns a test for a word that may be one more of these random codes, with no digit by chance.
+// "K1" is no such code.
+func codesLike(tickets []string) func(string) bool {
+	type shape struct {
+		length  int
+		isUpper bool
+	}
+	shapeOf := func(code string) shape { return shape{len(code), code == strings.ToUpper(code)} }
+	counts := map[shape]int{}
+	for _, code := range filter(filter(tickets, letterAfterDigit.MatchString), oneCase.MatchString) {
+		counts[shapeOf(code)]++
+	}
+	return func(word string) bool { return oneCase.MatchString(word) && 4*counts[shapeOf(word)] > len(tickets) }
+}
+
 func holdsDigit(text string) bool { return strings.ContainsFunc(text, isDigit) }
 
-func (l *Lotto) isOnDrum(number string) bool {
-	_, fault := l.read(nil, " "+number)
+func (l *Lotto) fits(bet string) bool {
+	_, fault := l.read(nil, bet)
 	return fault == nil
 }
 
-// hasUnlikeTitles takes "N1" and "N2" for alike, and passes over the ticket's title.
-func hasUnlikeTitles(w row) bool {
-	titles := strings.FieldsFunc(strings.Join(w.cells, ","), func(c rune) bool { return strings.ContainsRune(",;|", c) })
-	words := each(titles[min(1, len(titles)):], func(title string) string { return strings.Trim(title, ` "0123456789`) })
-	return len(slices.Compact(words)) > 1
+func (l *Lotto) isOnDrum(number string) bool { return l.fits(" " + number) }
+
+// hasUnlikeTitles takes "N1" and "N2", or "1st" and "2nd", for alike, and passes over the title above a bet's ticket.
+func hasUnlikeTitles(header, bet row) bool {
+	text := strings.Join(header.cells, ",")
+	titles := betweenTitles.Split(text, -1)
+	isSpaced := len(titles) == 1 && len(bet.cells) == 1 && !betweenTitles.MatchString(bet.cells[0])
+	if isSpaced {
+		titles = spacedTitle.FindAllString(text, -1)
+	}
+	titles = titles[min(slices.IndexFunc(bet.cells, isFilled), len(titles)):]
+	if len(titles) == 0 || holdsDigit(titles[0]) { // a date, or a spoilt bet
+		return false
+	}
+	words := each(filter(titles[1:], isFilled), func(t string) string { return ordinalNumber.ReplaceAllString(t, "") })
+	runs := len(slices.Compact(words))
+	return runs > 1 && (!isSpaced || runs < len(words) || isTitle(titles[0])) // mere words may be the game's name
 }
 
 func hasUnlikeSigns(numbers string) bool {

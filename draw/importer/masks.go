@@ -58,7 +58,10 @@ func markOf(r rune) rune {
 	return -1
 }
 
-// unitIn returns the letters that a section adds, without a plural's s.
+// plainUnit matches words that are known to scale no number.
+var plainUnit = regexp.MustCompile(`^([Tt]icket|[Ss]old|N[or]|Fr)$`)
+
+// unitIn returns the letters that a section adds, without a plural's s, if they may scale a number.
 func unitIn(section []string) string {
 	var text string
 	for _, token := range section {
@@ -68,7 +71,17 @@ func unitIn(section []string) string {
 			text += literalOf(token)
 		}
 	}
-	return strings.TrimSuffix(string(filter([]rune(text), unicode.IsLetter)), "s")
+	return plainUnit.ReplaceAllString(strings.TrimSuffix(string(filter([]rune(text), unicode.IsLetter)), "s"), "")
+}
+
+// isOneUnit allows for the short endings of a singular and its plural, as in "entry" and "entrie(s)".
+func isOneUnit(one, other string) bool {
+	a, b, stem := []rune(one), []rune(other), 0
+	for stem < min(len(a), len(b)) && a[stem] == b[stem] {
+		stem++
+	}
+	short, long := min(len(a), len(b))-stem, max(len(a), len(b))-stem
+	return one == other || (short <= 1 && long <= 2 && stem >= 2+short)
 }
 
 // masksNumber takes the style that the first section gives.
@@ -76,7 +89,7 @@ func masksNumber(sections [][]string, first style) bool {
 	sections = sections[:min(3, len(sections))]
 	if slices.ContainsFunc(slices.Concat(sections...), condition.MatchString) { // any section may then apply
 		return first.around != nil || slices.ContainsFunc(sections, func(s []string) bool {
-			return alteredNumber.MatchString(outline(s, false)) || unitIn(s) != unitIn(sections[0])
+			return alteredNumber.MatchString(outline(s, false)) || !isOneUnit(unitIn(s), unitIn(sections[0]))
 		})
 	}
 	// A zero may be shown as a dash or as nothing, but not as another number.

@@ -74,7 +74,7 @@ type search struct {
 }
 
 // from reports whether these answers, or some more, give the plan's list. With mustBind, they leave out a row that
-// may have been added since, so that only the file which the plan binds will do.
+// may have been added since, so that a file which is known to have other cells will not do.
 func (s *search) from(answers Answers, mustBind bool) bool {
 	if s.tries <= 0 {
 		return false
@@ -93,7 +93,7 @@ func (s *search) from(answers Answers, mustBind bool) bool {
 		})
 	} else if uint64(len(found.Entrants)) > s.plan.Entrants.Count {
 		return s.withoutEnds(answers, found)
-	} else if found.Weight() != s.plan.Entrants.Weight || (mustBind && !found.IsBoundBy(s.plan)) {
+	} else if found.Weight() != s.plan.Entrants.Weight || (mustBind && !found.mayHaveCellsOf(s.plan)) {
 		return false
 	}
 	s.result = found

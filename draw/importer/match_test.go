@@ -82,3 +82,22 @@ func TestARowThatLooksLikeAnEntrantIsShownAndCanBeLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkbookThatWasSavedAgainIsNotCalledFalse(t *testing.T) {
+	lotto := draw.Rules{Method: draw.Integers, Count: 2, Range: &draw.Range{Max: 9}}
+	for rows, rules := range map[string]draw.Rules{
+		sheet("Name", "Ann", "Bo", "Cy"):            {},
+		sheet("T1,1,2", "T2,3,4", "T3,5,6", "T4,7"): lotto,
+	} {
+		own := must(Import(Source{"a.xlsx", []byte(workbook("A", rows))}, Answers{Drop: []int{4}}, rules))
+		plan, again := planOf(own, rules), Source{"a.xlsx", []byte(workbook("A", rows+" "))}
+		if found, _ := Match(again, Answers{}, plan); found == nil || found.IsBoundBy(plan) {
+			t.Errorf("a workbook of %s must hold the list, and not pass", own.Description)
+		}
+		plan.Entrants.Source = own.cells // as an earlier release has it
+		other := Source{"a.xlsx", []byte(workbook("A", strings.NewReplacer("Cy", "Di", "T4", "T5").Replace(rows)))}
+		if found, _ := Match(other, Answers{}, plan); found != nil {
+			t.Errorf("a workbook of %s with other cells than its plan binds is not false", own.Description)
+		}
+	}
+}

@@ -141,11 +141,11 @@ func addFormats(add adder) {
 		`GeneralGeneral`, `0;0;"5"`, `0.0E+0`, `0%`, "number 9")
 	addEach("words that may scale tickets.xlsx", "B", true, `0" thousand"`, `#,##0" Tsd"`, `0万`, `0[$k-409]`, `General`)
 	addEach("a word for some numbers.xlsx", "B", true, `[=5]0" thousand";0`)
-	for i, format := range []string{`General`, `#,##0`, `0.00`, `#,##0" sold"`, `#\ ##0`, `"No."0`, `@`,
-		`[=1]0" ticket";0" tickets"`, `#,##0.00\ [$€-407];[Red]\-#,##0.00\ [$€-407]`, `"Fr. "#,##0`, `0;;`, accounts, "number 3"} {
-		addEach(fmt.Sprintf("format %d that shows tickets.xlsx", i+1), "B", false, format, format)
-	}
-	addEach("formats that show tickets.xlsx", "B", false, `General`, `#,##0`, `0.00`, `#\ ##0`, `0\ [$€-407]`, accounts)
+	addEach("a unit and its plural.xlsx", "B", false, `[=1]0" entry";0" entries"`, `#,##0" entries"`)
+	addEach("a German plural.xlsx", "B", false, `[=1]0" Los";0" Lose"`, `#,##0" Lose"`)
+	addEach("words that begin alike.xlsx", "B", true, `#,##0" mille"`, `#,##0" millions"`)
+	addEach("formats that show tickets.xlsx", "B", false, `General`, `#,##0`, `0.00`, `#,##0" sold"`, `#\ ##0`, `"No."0`, `@`,
+		`[=1]0" ticket";0" tickets"`, `#,##0.00\ [$€-407];[Red]\-#,##0.00\ [$€-407]`, `"Fr. "#,##0`, `0;;`, accounts, "number 3")
 	addEach("formats that disguise a name.xlsx", "A", true, `"Not "@`, `@" Jr"`, `@@`, `0;"Not "@`, `0;0;0;@\2`)
 	addEach("formats that show a name.xlsx", "A", false, `@`, `m/d/yy;@`, `" "@`, `0,`, accounts)
 }

@@ -24,6 +24,11 @@ func (r *Result) IsBoundBy(plan *draw.Plan) bool {
 	return r.cells == beacon.Hash{} && !(isOfWorkbook(source) && isOfWorkbook(r.Layout.Source))
 }
 
+// mayHaveCellsOf is always true if a plan binds a workbook's bytes, since those change whenever it is saved.
+func (r *Result) mayHaveCellsOf(plan *draw.Plan) bool {
+	return r.IsBoundBy(plan) || isOfWorkbook(plan.Entrants.Source)
+}
+
 // workbookMark begins the source of a workbook. Earlier releases bound only its cells, like those of a text.
 const workbookMark = "xlsx"
 

@@ -91,12 +91,22 @@ func (r *reading) applyFormats(rows []row, isName func(column int) bool, tickets
 // rows share changes nobody's chances.
 func (r *reading) noteOddUnits(rows []row, tickets int) {
 	rows = filter(rows, func(w row) bool { return 0 <= tickets && tickets < len(w.cells) && w.cells[tickets] != "" })
-	counts := map[string]int{}
-	for _, w := range rows {
-		counts[r.units[[2]int{w.number, tickets}]]++
+	units := each(rows, func(w row) string { return r.units[[2]int{w.number, tickets}] })
+	counts, usual := map[string]int{}, ""
+	for _, unit := range units {
+		counts[unit]++
+		if counts[unit] > counts[usual] {
+			usual = unit
+		}
 	}
-	for _, w := range rows {
-		if 2*counts[r.units[[2]int{w.number, tickets}]] <= len(rows) {
+	isUsual, alike := map[string]bool{}, 0
+	for unit, n := range counts {
+		if isOneUnit(unit, usual) {
+			isUsual[unit], alike = true, alike+n
+		}
+	}
+	for i, w := range rows {
+		if 2*alike <= len(rows) || !isUsual[units[i]] {
 			r.disguised[w.number] = true
 		}
 	}

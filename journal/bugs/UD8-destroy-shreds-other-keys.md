@@ -8,4 +8,4 @@
 
 **Fix.** An archive is refused if it has any file outside a key folder, or any other secret key inside one.
 
-**Cost.** Such an archive must be sorted out by hand. A key that somebody has compressed or encrypted, and put inside the key folder, is not noticed.
+**Cost.** Such an archive must be sorted out by hand. [VD5](VD5-destroy-shreds-an-organisers-key.md) widens the rule.

@@ -12,7 +12,7 @@
 Its `source` begins with a mark, by which a checker knows to pass no other workbook. A plan without the mark is judged as before.
 
 **The cost.** A workbook that is saved again is amber, and so is its export as CSV if that holds more than the list. A checker of `bd7d54a` calls a new plan's own workbook amber if that holds more than the list, and one of `a16f3d4` refuses the plan.
-A claim does not show the mark. So with an ID and no plan, the page is amber for a workbook of only the list if an earlier plan bound some fuller file.
 
 **What is left.** A plan of an earlier release, or of a text file, binds no looks. It is the same, byte for byte, as the plan that a release made of a workbook with the row hidden, so no checker can refuse the one and pass the other. It names the row.
+A claim does not show the mark, so [the same holds with only an ID](XL1b-old-claim-changes-its-verdict.md).
 And no import notices what is disguised from the start by colour, a conditional format or a picture. `TestARowInWhiteIsNotDrawnUnasked` is expected to fail. Telling that takes drawing the sheet, which was not tried. The plain list shows every entrant.

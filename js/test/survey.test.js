@@ -42,3 +42,14 @@ test("a server that takes over a second is heard if no other is, and a silent on
       : fetch(address);
   assert.equal(await new Client(chain, urls, { fetch: orSilence }).clockLag(), 2 * chain.period - 500);
 });
+
+test("one quick server of two, which is behind, does not end the survey after a second", async (t) => {
+  t.mock.method(Date, "now", () => +chain.due(1) + 500);
+  t.mock.method(AbortSignal, "timeout", (time) => (time > 1000 ? new AbortController().signal : AbortSignal.abort()));
+  const urls = ["behind", "current"].map((kind) => `http://${kind}.test/`);
+  const slowly = async (address) => {
+    if (String(address).includes("current")) await new Promise((resolve) => setTimeout(resolve, 100));
+    return fetch(address);
+  };
+  assert.equal(await new Client(chain, urls, { fetch: slowly }).clockLag(), 2 * chain.period - 500);
+});

@@ -45,5 +45,5 @@ func Indented(v any) []byte {
 	return append(data, '\n')
 }
 
-// HasSecret reports whether a secret key of any kind is among some bytes.
+// HasSecret reports whether a node's or an operator's secret key is among some bytes.
 func HasSecret(data []byte) bool { return bytes.Contains(data, []byte(secretPrefix)) }

@@ -17,7 +17,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
@@ -48,6 +47,10 @@ func pathOf(folder string) string { return path.Join("keys", folder, "secret.key
 
 var (
 	seedPath = regexp.MustCompile(`(?s)^(.*/)?keys/(renewed/[^/]+/)?secret\.key$`)
+	// memberFile matches what else a member writes in its key folder, with any copy.
+	memberFile = regexp.MustCompile(`(^|/)keys/((pending|requests)/.+|(renewed/[^/]+/|\.[^/]+/)?` +
+		`(public\.json|signing\.record|genesis\.verified|addresses|witnessed|handing-on|unfinished-card|` +
+		`resumed-at-|\.tmp-)[^/]*)$`)
 	// halfMade matches the keys that a killed renewal has left, which can never get a seat.
 	halfMade = regexp.MustCompile(`(^|/)keys/\.[^/]+/secret\.key$`)
 )
@@ -79,7 +82,7 @@ func Read(file string) (Seeds, error) {
 type contents struct {
 	seeds Seeds
 	label string
-	// strays are the names of the files that are in no key folder, or hold some other secret.
+	// strays are the names of the files that no member writes in its key folder, or that hold some other secret.
 	strays []string
 }
 
@@ -129,8 +132,7 @@ func read(file string) (contents, error) {
 
 func isStray(name string, file io.Reader) bool {
 	content, _ := io.ReadAll(file) // one that is cut short ends the archive too
-	isKey := path.Base(name) == "secret.key" || keyfolder.HasSecret(content)
-	return !strings.Contains("/"+name, "/keys/") || (isKey && !halfMade.MatchString(name))
+	return !halfMade.MatchString(name) && (!memberFile.MatchString(name) || keyfolder.HasSecret(content))
 }
 
 // Write saves all the keys of a key folder in a new file, and reads that back.

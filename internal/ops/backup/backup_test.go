@@ -179,6 +179,9 @@ func TestAnArchiveOfTwoKeyFoldersIsNotTakenForOne(t *testing.T) {
 		"tar -czf b.tgz b; tar -cf old.tar keys b.tgz":                {isRead: true},
 		"tar -cf keys/b.tar b; tar -cf old.tar keys":                  {isRead: true},
 		"cp other/secret.key keys/operator.key; tar -cf old.tar keys": {isRead: true},
+		"echo {} >keys/organiser.key; tar -cf old.tar keys":           {isRead: true},
+		"tar -czf keys/b.tgz b; tar -cf old.tar keys":                 {isRead: true},
+		"echo 1 >keys/addresses.2; tar -cf old.tar keys":              {true, true},
 		"cp keys/secret.key b/keys; tar -cf old.tar b keys":           {true, true},
 	} {
 		lay(t, n, "cp -r disk keys; mkdir b; cp -r other b/keys; "+story)

@@ -12,6 +12,7 @@ import { parseId } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
 import { inSlices } from "../steps.js";
 import { Handovers } from "./handovers.js";
+import { PATIENCE } from "./hearing.js";
 import { Hearings, range } from "./hearings.js";
 import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
 import { pinIn } from "./pins.js";
@@ -509,18 +510,19 @@ export class Client {
   /**
    * How many milliseconds slow the servers' latest rounds prove the clock to be, at least. It asks every server, since
    * `latest` takes the first round that is current by the clock, and a server that is behind has one for a slow clock.
-   * It waits a second for all, or up to ten for the first, and asks again only after ten.
+   * It waits a second for all, 2.5 for most and ten for the first, and asks again only after ten.
    */
   async clockLag({ signal }: CallOptions = {}): Promise<number> {
     const began = this.#servers.now();
     if (!this.#survey || began < this.#survey.began || began - this.#survey.began >= SURVEY_LIFE) {
-      const [brief, long] = [AbortSignal.timeout(SURVEY_TIME), AbortSignal.timeout(SURVEY_LIFE)];
+      const [brief, patient, long] = [SURVEY_TIME, PATIENCE, SURVEY_LIFE].map((time) => AbortSignal.timeout(time));
+      let heard = 0;
       const over = new AbortController();
       const endWith = (limit: AbortSignal) => (limit.aborted ? over.abort() : (limit.onabort = () => over.abort()));
       endWith(long);
       const hear = async (mirror: number) => {
         const lag = await orAbort(this.#lagBy(this.#servers.getter(mirror, over.signal)), over.signal);
-        endWith(brief);
+        endWith(2 * ++heard > this.#servers.urls.length ? brief : patient);
         return lag;
       };
       const proofs = this.#servers.urls.map((_, mirror) => hear(mirror).catch(() => 0));
@@ -533,7 +535,7 @@ export class Client {
     const body = await get("/v1/rounds/latest", MAX_ROUND);
     const [came, fields] = [this.#servers.now(), parse(body)];
     // Only a round that is early needs verifying.
-    if (!(fields instanceof Map) || Number(fields.get("round")) <= this.roundAt(came)) return 0;
+    if (fields instanceof Map && Number(fields.get("round")) <= this.roundAt(came)) return 0;
     await this.#seals.screen(body, get);
     return +this.due(this.chain.verifyRound(body).round) - came;
   }

@@ -16,7 +16,7 @@ import { cutUnit, ticketsIn, weighs } from "./tickets.js";
 const IS_JOINED = "its lines look like rows that a stray quote has joined";
 const BYE = /^[(-]? ?bye ?\d* ?[)-]?$/i;
 /** Arithmetic cannot tell "Total, 3" after 1 and 2 from an entrant. This only adds to what it finds. */
-const TOTAL = /\b([Ss]ub|SUB)?([Tt]otals?|TOTALS?)\b/;
+export const TOTAL = /\b([Ss]ub|SUB)?([Tt]otals?|TOTALS?)\b/;
 
 type Candidate = Entry & { readonly source: Row };
 

@@ -1,13 +1,31 @@
 // A keno's bet may have any count of numbers, so that count cannot show a stray one. This looks for other signs.
+import { TOTAL } from "./entrants.js";
 import { firstWord, type Lotto, ticketOf } from "./lotto.js";
 import type { Row } from "./reading.js";
+import { isTitle } from "./titles.js";
 
 export const betIn = ({ cells }: Row) => cells.filter(Boolean).join(" ");
 
-/** It takes "N1" and "N2" for alike, and passes over the ticket's title. */
-function hasUnlikeTitles({ cells }: Row): boolean {
-  const titles = cells.join().split(/[,;|]/).filter(Boolean).slice(1);
-  return new Set(titles.map((title) => /[^ "\d](.*[^ "\d])?/.exec(title)?.[0])).size > 1;
+/** It takes "N1" and "N2", or "1st" and "2nd", for alike, and passes over the title above a bet's ticket. */
+function hasUnlikeTitles(header: Row, bet: Row): boolean {
+  const text = header.cells.join();
+  const isSpaced = !/[,;|]/.test(text + bet.cells.join());
+  const all = isSpaced ? text.match(/^[^ ]+|[^ ]*[^ \d] \d+\b|[^ ]+/g)! : text.split(/[,;|]/);
+  const [first = "", ...titles] = all.slice(bet.cells.findIndex(Boolean));
+  if (/\d/.test(first)) return false; // a date, or a spoilt bet
+  const words = titles.filter(Boolean).map((title) => title.replace(/\d+\p{L}{0,3}|[ "]/gu, ""));
+  const runs = words.filter((word, i) => word !== words[i - 1]).length;
+  return runs > 1 && (!isSpaced || runs < words.length || isTitle(first)); // mere words may be the game's name
+}
+
+/** A test for a word that may be one more of these random codes, with no digit by chance. "K1" is no such code. */
+function codesLike(tickets: string[]): (word: string) => boolean {
+  const shapeOf = (code: string) => `${code.length} ${code === code.toUpperCase()}`;
+  const isOfOneCase = (code: string) => /^([A-Z\d]+|[a-z\d]+)$/.test(code);
+  const counts = new Map<string, number>();
+  for (const shape of tickets.filter((code) => /\d\D/.test(code) && isOfOneCase(code)).map(shapeOf))
+    counts.set(shape, (counts.get(shape) ?? 0) + 1);
+  return (word) => isOfOneCase(word) && 4 * (counts.get(shapeOf(word)) ?? 0) > tickets.length;
 }
 
 function hasUnlikeSigns(numbers: string): boolean {
@@ -16,16 +34,31 @@ function hasUnlikeSigns(numbers: string): boolean {
 }
 
 /** A test for the bets of a file that fit their game. */
-export function kenoDoubts(lotto: Lotto, rows: Row[]): (bet: string) => string | undefined {
+export function kenoDoubts(lotto: Lotto, rows: Row[]): (row: Row) => string | undefined {
   const tickets = rows.map((row) => ticketOf(betIn(row)));
-  const share = (pattern: RegExp) => tickets.filter((ticket) => pattern.test(ticket)).length / rows.length;
-  const [haveDigits, areNumbers] = [share(/\d/) > 0.5, share(/^\d+$/) >= 0.5];
-  const start = rows.findIndex((row, i) => /\d/.test(tickets[i]) || !lotto.faultOf(betIn(row)));
-  const header = rows.slice(0, start).findLast(hasUnlikeTitles);
-  return (bet) => {
+  const haveDigits = 2 * tickets.filter((ticket) => /\d/.test(ticket)).length > rows.length;
+  const isCode = codesLike(tickets);
+  const fits = (row: Row) => !lotto.faultOf(betIn(row));
+  const isOnDrum = (ticket: string) => !lotto.faultOf(` ${ticket}`);
+  // Tickets that count up from 1 are numbers of the drum, or else some are just beyond it.
+  const numbers = tickets.filter((ticket) => /^\d+$/.test(ticket));
+  const isJustBeyond = (ticket: string) => ticket.replace(/^0+/, "").length <= 3 && !isOnDrum(ticket);
+  const countUp =
+    2 * numbers.length >= rows.length &&
+    (numbers.some(isJustBeyond) || 2 * numbers.filter(isOnDrum).length > numbers.length);
+  const start = Math.max(0, rows.findIndex(fits));
+  const header = rows.slice(0, start).findLast((row) => hasUnlikeTitles(row, rows[start]));
+  let column = Infinity;
+  for (const row of rows.slice(start)) {
+    const at = row.cells.findIndex(Boolean);
+    if (at < column && fits(row)) column = at;
+  }
+  return (row) => {
+    const bet = betIn(row);
     const ticket = ticketOf(bet);
-    if (haveDigits && !/\d/.test(ticket)) return "its ticket has no digit, unlike most, so it may be a sum";
-    if (!areNumbers && /^\d+$/.test(ticket) && !lotto.faultOf(` ${ticket}`))
+    if (haveDigits && !/\d/.test(ticket) && (TOTAL.test(ticket) || !isCode(ticket)))
+      return "its ticket has no digit, unlike most, so it may be a sum";
+    if ((!countUp || !row.cells[column]) && /^\d+$/.test(ticket) && isOnDrum(ticket))
       return "its first number would be taken for its ticket";
     if (hasUnlikeSigns(bet.slice(firstWord(bet).length)))
       return "different signs stand between its numbers, so some may be a date or a stake";

@@ -48,20 +48,32 @@ function outline(section: string[], isCode = false): string {
   return marks.join("");
 }
 
-/** The letters that a section adds, without a plural's s. */
+/** Words that are known to scale no number. */
+const PLAIN_UNIT = /^([Tt]icket|[Ss]old|N[or]|Fr)$/;
+
+/** The letters that a section adds, without a plural's s, if they may scale a number. */
 export function unitIn(section: string[]): string {
   const texts = section.map((token) => {
     const found = ORNAMENT.exec(token);
     return found ? (found[1] ?? found[2]) : /^general$/i.test(token) ? "" : literalOf(token);
   });
-  return texts.join("").replace(/\P{L}/gu, "").replace(/s$/, "");
+  return texts.join("").replace(/\P{L}/gu, "").replace(/s$/, "").replace(PLAIN_UNIT, "");
+}
+
+/** It allows for the short endings of a singular and its plural, as in "entry" and "entrie(s)". */
+export function isOneUnit(one: string, other: string): boolean {
+  const [a, b] = [[...one], [...other]].sort((a, b) => a.length - b.length);
+  const stem = b.findIndex((letter, i) => letter !== a[i]);
+  const [short, long] = [a.length - stem, b.length - stem];
+  return one === other || (short <= 1 && long <= 2 && stem >= 2 + short);
 }
 
 /** It takes what the first section makes of a number. */
 export function masksNumber(all: string[][], { isCode, isDate }: { isCode: boolean; isDate: boolean }): boolean {
   const sections = all.slice(0, 3);
   if (sections.flat().some((token) => CONDITION.test(token))) {
-    const alters = (section: string[]) => ALTERED_NUMBER.test(outline(section)) || unitIn(section) !== unitIn(all[0]);
+    const alters = (section: string[]) =>
+      ALTERED_NUMBER.test(outline(section)) || !isOneUnit(unitIn(section), unitIn(all[0]));
     return isCode || sections.some(alters); // any section may then apply
   }
   // A zero may be shown as a dash or as nothing, but not as another number.

@@ -59,7 +59,7 @@ function searchBy(
   const size = typeof source === "string" ? source.length : source.bytes.length;
   let tries = Math.max(LEAST_TRIES, Math.min(MOST_TRIES, Math.floor(MOST_BYTES / (size + 1))));
   let first: Imported | undefined;
-  // With `mustBind`, the answers leave out a row that may have been added since, so only the plan's own file will do.
+  // With `mustBind`, the answers leave out a row that may have been added since, so other cells will not do.
   const search = (answers: Answers, mustBind: boolean): Imported | undefined => {
     if (tries-- <= 0) return undefined;
     let found: Imported;
@@ -72,7 +72,7 @@ function searchBy(
     if (!first?.columns.length) first = found;
     const { file, entrants, doubts, layout } = found;
     if (file && (former || entrants.length <= planned.count)) {
-      const isAlike = weightOf(entrants) === planned.weight && (!mustBind || isBoundBy(found, by));
+      const isAlike = weightOf(entrants) === planned.weight && (!mustBind || mayHaveCellsOf(found, by));
       return isAlike && new List(file, layout).root === planned.root ? found : undefined;
     }
     const isOfBet = doubts[0]?.kind !== "header" && doubts.some(({ kind }) => kind === "bet");
@@ -114,10 +114,15 @@ export async function matchImport(source: Source, rules: Rules, by = rules as Bi
  * file has been changed since, and must not be called the draw's.
  */
 export function isBoundBy({ layout, cells }: Imported, by: Pick<Plan, "entrants"> | Pick<Claim, "layout">): boolean {
-  const binds = (source?: string) =>
-    "layout" in by ? toHex(layoutHash({ ...layout, source })) === by.layout : source === by.entrants?.source;
-  if (binds(layout.source) || binds(cells)) return true;
+  if (binds(by, layout) || binds(by, { ...layout, source: cells })) return true;
   // A workbook can hide a row, or seem to have another, in more ways than can be looked for. A claim does not show
-  // what kind of file it binds.
-  return !cells && !(isOfWorkbook(layout.source) && ("layout" in by || isOfWorkbook(by.entrants?.source)));
+  // what kind of file it binds, so it may be of some fuller file.
+  return !cells && ("layout" in by || !(isOfWorkbook(layout.source) && isOfWorkbook(by.entrants?.source)));
 }
+
+const binds = (by: Binder, layout: Imported["layout"]) =>
+  "layout" in by ? toHex(layoutHash(layout)) === by.layout : layout.source === by.entrants?.source;
+
+/** Always true if a plan binds a workbook's bytes, since those change whenever it is saved. */
+const mayHaveCellsOf = (found: Imported, by: Binder) =>
+  isBoundBy(found, by) || ("entrants" in by && isOfWorkbook(by.entrants?.source));

@@ -3,7 +3,7 @@ import { check } from "../errors.js";
 import { quote } from "../json.js";
 import { numberIn } from "./cells.js";
 import { DATE, MASKED, WHICH_IS_HIDDEN } from "./looks.js";
-import { ONE_NUMBER } from "./masks.js";
+import { isOneUnit, ONE_NUMBER } from "./masks.js";
 import { Book } from "./parts.js";
 import type { Reading, Row } from "./reading.js";
 import { type Grid, readGrid } from "./sheet.js";
@@ -40,10 +40,16 @@ const showsTickets = (code: string, cell: string) =>
  * changes nobody's chances.
  */
 function inOddUnits(all: Row[], { units }: Grid, tickets: number): Row[] {
-  const [rows, counts] = [all.filter(({ cells }) => cells[tickets]), new Map<string | undefined, number>()];
-  const unitOf = ({ number }: Row) => units.get(number)?.get(tickets);
-  for (const row of rows) counts.set(unitOf(row), (counts.get(unitOf(row)) ?? 0) + 1);
-  return rows.filter((row) => 2 * counts.get(unitOf(row))! <= rows.length);
+  const [rows, counts] = [all.filter(({ cells }) => cells[tickets]), new Map([["", 0]])];
+  const unitOf = ({ number }: Row) => units.get(number)?.get(tickets) ?? "";
+  let usual = "";
+  for (const unit of rows.map(unitOf)) {
+    counts.set(unit, (counts.get(unit) ?? 0) + 1);
+    if (counts.get(unit)! > counts.get(usual)!) usual = unit;
+  }
+  const alike = new Set([...counts.keys()].filter((unit) => isOneUnit(unit, usual)));
+  const odd = rows.filter((row) => !alike.has(unitOf(row)));
+  return 2 * odd.length < rows.length ? odd : rows;
 }
 
 /** Gives each name its code. A row counts as hidden if a format disguises its name or its tickets. */

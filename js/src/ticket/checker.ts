@@ -118,10 +118,9 @@ export class Checker {
    * A beacon that has halted, or has not begun, proves nothing about the clock.
    */
   async #clockLag(signal?: AbortSignal): Promise<number> {
-    const reading = this.client.latest({ signal: AbortSignal.timeout(LATEST_WAIT) }).catch(() => undefined);
-    const latest = await orAbort(reading, signal);
-    const lag = latest ? +this.client.chain.due(latest.round) - Date.now() : 0;
-    return Math.max(lag, await this.client.clockLag({ signal }));
+    const reading = this.client.latest({ signal: AbortSignal.timeout(LATEST_WAIT) });
+    const lag = reading.then(({ round }) => +this.client.chain.due(round) - Date.now()).catch(() => 0);
+    return Math.max(...(await Promise.all([orAbort(lag, signal), this.client.clockLag({ signal })])));
   }
 
   async #answer(
