@@ -29,7 +29,6 @@ type question struct {
 	why                  purpose
 	againAt              []time.Duration // what is left of [askAgainAt]
 	unanswered, underWay bool
-	putAhead             bool          // the last request was for a round that had still to come
 	putAt, failedAt      time.Duration // the last times, by the listening clock
 }
 
@@ -182,13 +181,9 @@ func (c *Client) expect(strict bool, soon time.Duration, heights ...uint64) {
 	if c.chain == nil {
 		return
 	}
-	c.hearings.mu.Lock()
-	defer c.hearings.mu.Unlock()
-	c.expectLocked(strict, soon, heights...)
-}
-
-func (c *Client) expectLocked(strict bool, soon time.Duration, heights ...uint64) {
 	h := c.hearings
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	soon = max(soon, time.Duration(h.margin*float64(c.span())))
 	s, at := subject{height: heights[0], strict: strict || c.strict}, h.clock.now().Add(soon)
 	needed := !c.isOnTime(s, soon) && c.hearingFor(s, at) == h.machine.Next()

@@ -114,7 +114,6 @@ func (c *Client) putAgain(src *source, q *question) {
 		src.open = q
 	}
 	q.underWay, q.putAt, q.againAt = true, c.clock.now(), q.againAt[min(1, len(q.againAt)):]
-	q.putAhead = false
 	src.inTimeUntil, c.hearings.askedAt = max(src.inTimeUntil, q.putAt+hearing.Wait), q.putAt
 	go c.putAside(src, q)
 }

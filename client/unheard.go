@@ -48,72 +48,19 @@ func (q *question) isStale(calledAt time.Duration) bool {
 	return givenUpAt+hedge < calledAt
 }
 
-// dropStale forgets those of some questions that are stale, and returns the others.
-func (src *source) dropStale(asked []*question, calledAt time.Duration) []*question {
-	isStale := func(q *question) bool { return q.isStale(calledAt) }
-	src.asked = slices.DeleteFunc(src.asked, func(q *question) bool { return slices.Contains(asked, q) && isStale(q) })
-	return slices.DeleteFunc(asked, isStale)
-}
-
-// withFeeds makes one call of all the rounds that feeds give. Those dial lost servers again, and ask them.
-func (c *Client) withFeeds(s subject, w waiter) waiter {
-	if openedAt, open := c.feed.openSince(); open && s.height+1 >= c.heightOf(c.feed.newest().Number) {
-		return waiter{min(w.calledAt, openedAt), min(w.since, openedAt)}
-	}
-	return w
-}
-
-// askedAbout returns a server's questions that cover a subject, and whether it has been heard. It needs the lock.
-func (c *Client) askedAbout(src *source, s subject) (asked []*question, heard bool) {
-	at := c.hearings.clock.now()
-	asked = slices.DeleteFunc(slices.Clone(src.asked), func(q *question) bool { return !c.covers(q, s, at) })
-	return asked, len(c.servers) == 1 || slices.ContainsFunc(asked, func(q *question) bool { return !q.unanswered })
-}
-
-// expectAwaited is [Client.expect] for a round that a call waits for. It also asks the servers
-// that [Client.awaitUnheard] would, so that their time passes before the round comes.
-func (c *Client) expectAwaited(s subject, w waiter, soon time.Duration) {
-	h := c.hearings
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	w = c.withFeeds(s, w)
-	var unheard []*source
-	var others []string
-	onTime := c.isOnTime(s, soon)
-	for _, src := range h.sources {
-		if asked, heard := c.askedAbout(src, s); onTime || heard || len(asked) == 0 {
-			others = append(others, src.url)
-		} else {
-			unheard = append(unheard, src)
-		}
-	}
-	if !h.machine.Suffice(others) {
-		for _, src := range unheard {
-			asked, _ := c.askedAbout(src, s)
-			src.dropStale(asked, w.calledAt)
-		}
-	}
-	c.expectLocked(s.strict, soon, s.height)
-	servesTheWait := func(q *question) bool { return q.underWay || len(q.againAt) > 0 || q.failedAt >= w.since }
-	for _, src := range unheard {
-		if asked, _ := c.askedAbout(src, s); len(asked) > 0 && !slices.ContainsFunc(asked, servesTheWait) {
-			newest := asked[len(asked)-1]
-			c.putAgain(src, newest)
-			newest.putAhead = true
-		}
-	}
-}
-
 // awaitUnheard is for a subject that the machine would take. It asks again where that is needed,
 // and says when to judge again, unless every server has been heard or had its time. It needs the lock.
 func (c *Client) awaitUnheard(s subject, w waiter, confirming []string) (left time.Duration, done bool) {
 	h := c.hearings
-	w = c.withFeeds(s, w)
+	if openedAt, open := c.feed.openSince(); open && s.height+1 >= c.heightOf(c.feed.newest().Number) {
+		w = waiter{min(w.calledAt, openedAt), min(w.since, openedAt)} // feeds dial lost servers again, and ask them
+	}
 	var waits []time.Duration
-	confirmed := h.machine.Suffice(confirming)
+	at, confirmed := h.clock.now(), h.machine.Suffice(confirming)
 	for _, src := range h.sources {
-		asked, heard := c.askedAbout(src, s)
-		if heard || slices.Contains(confirming, src.url) {
+		asked := slices.DeleteFunc(slices.Clone(src.asked), func(q *question) bool { return !c.covers(q, s, at) })
+		if len(c.servers) == 1 || slices.Contains(confirming, src.url) ||
+			slices.ContainsFunc(asked, func(q *question) bool { return !q.unanswered }) {
 			continue
 		}
 		if wait, excused := c.excuse(src, asked, w, confirmed); !excused {
@@ -130,14 +77,14 @@ func (c *Client) awaitUnheard(s subject, w waiter, confirming []string) (left ti
 func (c *Client) excuse(src *source, asked []*question, w waiter, confirmed bool) (time.Duration, bool) {
 	now, limit := c.clock.now(), hearing.Wait
 	if !confirmed { // a thief may be all that the client hears, so after a break the whole wait begins anew
-		limit, asked = hearing.Patience, src.dropStale(asked, w.calledAt)
+		limit = hearing.Patience
+		isStale := func(q *question) bool { return q.isStale(w.calledAt) }
+		src.asked = slices.DeleteFunc(src.asked, func(q *question) bool { return slices.Contains(asked, q) && isStale(q) })
+		asked = slices.DeleteFunc(asked, isStale)
 	}
 	hasHadItsTime := func(q *question) bool {
 		if q.underWay {
 			return now >= q.deadline(limit, w.calledAt)
-		}
-		if q.putAhead && q.failedAt-q.putAt < lastWord { // it may be back by now, and is quick to ask
-			return false
 		}
 		stands := hedge // or a busy reader would do nothing but dial a dead server
 		if !confirmed {
@@ -148,18 +95,10 @@ func (c *Client) excuse(src *source, asked []*question, w waiter, confirmed bool
 	if len(asked) == 0 || slices.ContainsFunc(asked, hasHadItsTime) {
 		return 0, len(asked) > 0
 	}
-	// One on which this call has spent the limit needs only a last word.
-	isSpent := func(q *question) bool { return q.began >= w.calledAt && q.began+limit <= now }
-	q := asked[max(0, slices.IndexFunc(asked, isSpent))]
+	q := asked[0]
 	if left := q.began + limit - now; left > 0 {
 		return left, false
 	}
 	c.putAgain(src, q)
-	soonest := q.deadline(limit, w.calledAt)
-	for _, other := range asked {
-		if other.underWay {
-			soonest = min(soonest, other.deadline(limit, w.calledAt))
-		}
-	}
-	return soonest - now, false
+	return q.deadline(limit, w.calledAt) - now, false
 }

@@ -71,7 +71,6 @@ func (c *Client) isBetterRead(round uint64) bool {
 func (c *Client) hear(ctx context.Context, round uint64) *beacon.Round {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	w := waiter{c.calledAt(ctx), c.clock.now()}
 	go func() {
 		defer cancel()
 		height, lead := c.heightOf(round), between(hearing.Patience, hearing.Patience+c.span()/15)
@@ -83,7 +82,7 @@ func (c *Client) hear(ctx context.Context, round uint64) *beacon.Round {
 				// This goes on through a halt, so that its end waits for no hearing. But on leases
 				// each would cost a handshake with every mirror, so a single one is held when the halt is over.
 				if !c.feed.restsOnLeases() || !c.feed.seemsHalted(round) {
-					c.expectAwaited(subject{height: height, strict: c.isStrict(ctx, round)}, w, hearing.Patience+hedge)
+					c.expect(c.isStrict(ctx, round), hearing.Patience+hedge, height)
 				}
 			}
 			if untilLate := left + deliveryTime + time.Millisecond; untilLate > 0 {

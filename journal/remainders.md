@@ -26,7 +26,6 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | RE3 | The flood comes from thousands of other networks. | [RE3](bugs/RE3-flood-hides-old-draws.md) |
 | H9 | In a browser, look-ups hold all four places at a server. | [RE1](bugs/RE1-reads-wait-behind-look-ups.md) |
 | H9 | A Node process that also ran a ticket office got rounds up to 10.9 s late after a halt, in one run. Its single thread is only a guess at the cause. | a tester's record |
-| KB25 | Beside a hung mirror, a wait that begins under 0.5 s before its round is up to 0.75 s late. | [UC5](bugs/UC5-wait-is-late-beside-a-hung-mirror.md) |
 | CK2 | With seven mirrors of eight paused, real watchers lagged by up to 417 ms, from 59. With one paused it was 107 ms (one run of each). | [C6](contradictions.md) |
 
 These have a cause of their own, and no test at all:

@@ -17,7 +17,7 @@ Without a majority it holds a whole new hearing, for a silent mirror too. New st
 | A majority, and a mirror that hangs | Up to 0.75 s, each time that its question has failed. A silent one's does so after 10 s in Go, and 5 s in TypeScript. |
 | No majority and no pinned mirror | 2.5 to 2.7 s, unless it follows the last within 0.25 s. |
 
-A client that waits for one round after another pays only for the first. A wait pays before its round is due, if there is time ([UC5](UC5-wait-is-late-beside-a-hung-mirror.md)).
+A client that waits for one round after another pays only for the first.
 
 **Failed attempts.** The new hearing was first timed from when the answer came, and not from the call. A slow read then spent the patience twice, and a watch spent it for each batch.
 Asking again for each round of the feeds made rounds 4.4 s late beside mirrors that lie about the time.

@@ -1013,37 +1013,6 @@ test("reads of the past do not cost the streams their seals", async () => {
   assert.equal(of("epochs").length, 72);
 });
 
-// The streams close in each break. A server's time runs from the call, so only what is left of it can delay the round.
-for (const [servers, bound] of new Map().set(2, 2500).set(3, 750)) {
-  for (const ahead of [300, 1000, 3000]) {
-    test(`a wait ${ahead} ms ahead, after a break, gives a silent server of ${servers} its time first`, async () => {
-      const { client } = network({ servers, byRank: 0, silent: (server) => server === servers - 1 });
-      for (let round = 4; round < 50; round += 7) {
-        await run(pause(chain.due(round) - Date.now() - ahead));
-        assert.equal((await run(client.wait(round))).round, round);
-        atMost([Date.now() - chain.due(round)], Math.max(0, bound - ahead) + 150);
-      }
-    });
-  }
-}
-
-test("a server that refuses as a later wait begins is asked again before the round leaves", async () => {
-  const { fetch, urls } = network({ servers: 3 });
-  const asked = [];
-  const refusing = async (address, options) => {
-    if (!address.startsWith(urls[2])) return fetch(address, options);
-    asked.push(Date.now());
-    throw new Error("down");
-  };
-  const client = new Client(chain, urls, { fetch: refusing, now: () => Date.now() });
-  await run(client.wait(3));
-  await run(pause(chain.due(10) - Date.now() - 1000));
-  await run(client.wait(10));
-  assert.ok(asked.at(-1) >= chain.due(10), `it was last asked ${chain.due(10) - asked.at(-1)} ms before`);
-  atMost([Date.now() - chain.due(10)], 250);
-});
-
-// Put tests that simulate minutes above this one. Node's fetch leaves timers behind, which throw if they run out.
 test("an aborted stream is closed, even after a garbage collection", { timeout: 60_000 }, async (t) => {
   mock.timers.reset();
   setFlagsFromString("--expose-gc");

@@ -272,7 +272,7 @@ export class Client {
     const early = () => (this.#streams.covers(round) ? 0 : +this.due(round) - this.#now());
     if (early() > LEAD) await this.#approach(round, signal);
 
-    const subject = { height: this.#hearings.heightOf(round), strict, calledAt };
+    const subject = { height: this.#hearings.heightOf(round), strict };
     if (early() <= 0 && !this.#streams.covers(round)) this.#hearings.expectRound(round);
     const stop = this.#hearings.expectBefore(subject, +this.due(round) - this.#now());
     return this.#obtain(round, query, early, { strict, current, calledAt, signal }).finally(stop);

@@ -149,12 +149,10 @@ export class Hearings {
 
   /** Does that from shortly before a round is due, and all through a halt. It returns what stops this. */
   expectBefore(subject: Subject, dueIn: number): () => void {
-    const since = this.#listened.now();
     const look = () => {
       timer = setTimeout(look, LOOK);
       try {
-        if (dueIn > 0) this.#expectAwaited(subject, since, PATIENCE + LOOK);
-        else this.expect(subject, [], PATIENCE + LOOK);
+        this.expect(subject, [], PATIENCE + LOOK);
       } catch {
         // It is a conflict, which the caller meets too.
       }
@@ -327,64 +325,29 @@ export class Hearings {
     return { ...verdict, left: WAIT };
   }
 
-  /** All the rounds that streams give count as one call. Those dial lost servers again, and ask them. */
-  #withStreams({ height, calledAt = Infinity }: Subject, since: number) {
-    if (height + 1 >= this.heightOf(this.newest)) since = Math.min(since, this.#followingSince ?? since);
-    return { since, calledAt: Math.min(since, calledAt) };
-  }
-
-  #askedAbout({ asked }: Source, subject: Subject): Question[] {
-    const at = this.#clock.now();
-    return asked.filter((question) => this.#covers(question, subject, at));
-  }
-
-  #isHeard(source: Source, subject: Subject): boolean {
-    return this.#sources.length === 1 || this.#askedAbout(source, subject).some(({ attempts }) => !attempts);
-  }
-
-  /** Is for a call that lacks K. A thief may be all that it hears, so after a break the whole wait begins anew. */
-  #dropStale(source: Source, subject: Subject, calledAt: number): void {
-    const stale = this.#askedAbout(source, subject).filter(({ attempts }) => attempts?.isStale(calledAt));
-    source.asked = source.asked.filter((question) => !stale.includes(question));
-  }
-
-  /** Is `expect`, but also asks the servers that #awaitUnheard would, so their time passes before a round comes. */
-  #expectAwaited(subject: Subject, waitsSince: number, soon: number): void {
-    const { since, calledAt } = this.#withStreams(subject, waitsSince);
-    const isUnheard = (source: Source) =>
-      !this.#isHeard(source, subject) && this.#askedAbout(source, subject).length > 0;
-    const mirrors = [...this.#sources.keys()];
-    const unheard = this.#isOnTime(subject, soon) ? [] : mirrors.filter((mirror) => isUnheard(this.#sources[mirror]));
-    if (!this.#machine.suffice(mirrors.filter((mirror) => !unheard.includes(mirror))))
-      for (const mirror of unheard) this.#dropStale(this.#sources[mirror], subject, calledAt);
-    this.expect(subject, [], soon);
-    for (const mirror of unheard) {
-      const asked = this.#askedAbout(this.#sources[mirror], subject);
-      if (asked.length > 0 && asked.every(({ attempts }) => attempts?.endedBefore(since)))
-        this.#putAgain(mirror, asked[asked.length - 1], true);
-    }
-  }
-
   /**
    * Is for a subject that the machine would take, and that has waited since some time. It asks again where that is
    * needed, and returns when to judge again, which is never if every server has been heard or had its time.
    */
-  #awaitUnheard(subject: Subject, waitsSince: number, confirming: number[]): number {
-    const { since, calledAt } = this.#withStreams(subject, waitsSince);
-    const [now, confirmed] = [this.#listened.now(), this.#machine.suffice(confirming)];
+  #awaitUnheard(subject: Subject, since: number, confirming: number[]): number {
+    // Streams dial lost servers again, and ask them.
+    if (subject.height + 1 >= this.heightOf(this.newest)) since = Math.min(since, this.#followingSince ?? since);
+    const calledAt = Math.min(since, subject.calledAt ?? since);
+    const [at, now, confirmed] = [this.#clock.now(), this.#listened.now(), this.#machine.suffice(confirming)];
     const limit = confirmed ? WAIT : PATIENCE;
+    const covers = (question: Question) => this.#covers(question, subject, at);
     const waits = this.#sources.map((source, mirror) => {
-      if (confirming.includes(mirror) || this.#isHeard(source, subject)) return Infinity;
-      if (!confirmed) this.#dropStale(source, subject, calledAt);
-      const asked = this.#askedAbout(source, subject);
+      const isHeard = confirming.includes(mirror) || source.asked.filter(covers).some(({ attempts }) => !attempts);
+      if (isHeard || this.#sources.length === 1) return Infinity;
+      // A thief may be all that the client hears, so after a break the whole wait begins anew.
+      if (!confirmed)
+        source.asked = source.asked.filter((asked) => !covers(asked) || !asked.attempts!.isStale(calledAt));
+      const asked = source.asked.filter(covers);
       if (asked.length === 0) return 0;
       if (asked.some(({ attempts }) => attempts!.haveHadTheirTime(limit, calledAt, since, now))) return Infinity;
-      // One on which this call has spent the limit needs only a last word.
-      const isSpent = ({ attempts }: Question) => attempts!.began >= calledAt && attempts!.began + limit <= now;
-      const question = asked.find(isSpent) ?? asked[0];
-      const attempts = question.attempts!;
+      const attempts = asked[0].attempts!;
       if (now < attempts.began + limit) return attempts.began + limit - now;
-      this.#putAgain(mirror, question);
+      this.#putAgain(mirror, asked[0]);
       return attempts.deadline(limit, calledAt) - now;
     });
     return Math.min(...waits);
@@ -502,10 +465,10 @@ export class Hearings {
   }
 
   /** The committee that the answer names counts for the newest hearing, unless that has its own question under way. */
-  #putAgain(mirror: number, question: Question, ahead = false): void {
+  #putAgain(mirror: number, question: Question): void {
     const { attempts } = question;
     if (!attempts || attempts.underWay) return;
-    attempts.notePut((this.#askedAt = this.#listened.now()), ahead);
+    attempts.notePut((this.#askedAt = this.#listened.now()));
     const done = this.#putAside(mirror, question, attempts);
     this.#sources[mirror].open ??= { question, done };
     this.#listened.listen(() => this.#goOn());

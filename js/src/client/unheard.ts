@@ -15,8 +15,6 @@ export class Attempts {
   #againAt: number[];
   #putAt: number;
   #failedAt = -Infinity;
-  /** Whether the last was for a round that had still to come. */
-  #ahead = false;
 
   constructor(
     readonly began: number,
@@ -34,8 +32,8 @@ export class Attempts {
   }
 
   /** Any request takes the place of the next that is due. */
-  notePut(now: number, ahead: boolean): void {
-    [this.underWay, this.#putAt, this.#ahead] = [true, now, ahead];
+  notePut(now: number): void {
+    [this.underWay, this.#putAt] = [true, now];
     this.#againAt.shift();
   }
 
@@ -57,14 +55,8 @@ export class Attempts {
     return Math.min(this.deadline(PATIENCE, calledAt), this.underWay ? Infinity : this.#failedAt) + STANDS < calledAt;
   }
 
-  /** Whether the last had failed before some time, and no other is due. */
-  endedBefore(time: number): boolean {
-    return !this.underWay && this.nextAt === undefined && this.#failedAt < time;
-  }
-
   haveHadTheirTime(limit: number, calledAt: number, since: number, now: number): boolean {
     if (this.underWay) return now >= this.deadline(limit, calledAt);
-    if (this.#ahead && this.#failedAt - this.#putAt < LAST_WORD) return false; // it may be back, and is quick to ask
     const stands = limit === WAIT ? STANDS : Math.min(STANDS, this.#failedAt - this.#putAt);
     return this.#failedAt >= Math.min(this.began, since) + limit && this.#failedAt + stands >= since;
   }
