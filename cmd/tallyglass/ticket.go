@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -130,8 +131,20 @@ func eachJSONIn(file io.Reader, path string, visit func(json.RawMessage) error) 
 	}
 }
 
-// escapedDigit finds the other way in which JSON can spell a character of a code.
-var escapedDigit = regexp.MustCompile(`\\u00(2[dD]|3\d|[45])`)
+var (
+	// escapedDigit finds the other way in which JSON can spell a character of a code.
+	escapedDigit = regexp.MustCompile(`\\u00(2[dD]|3\d|[4-7])`)
+	codeField    = regexp.MustCompile(`"ticket"\s*:\s*"([^"]*)`)
+)
+
+// mayBeFor is a quick test, which knows a code however it is typed.
+func mayBeFor(code draw.Code, text, value []byte) bool {
+	return bytes.Contains(value, text) || bytes.Contains(value, []byte(`"series"`)) || escapedDigit.Match(value) ||
+		slices.ContainsFunc(codeField.FindAllSubmatch(value, -1), func(field [][]byte) bool {
+			typed, err := draw.ParseCode(string(field[1]))
+			return err == nil && typed == code
+		})
+}
 
 // readTicket returns a file's one ticket.
 func readTicket(path string) (t *draw.Ticket, _ error) {
@@ -152,7 +165,7 @@ func readTicket(path string) (t *draw.Ticket, _ error) {
 func ticketsFor(code draw.Code, path string) (own []*draw.Ticket, _ error) {
 	text := []byte(code.String())
 	err := eachJSON(path, func(value json.RawMessage) error {
-		if !bytes.Contains(value, text) && !bytes.Contains(value, []byte(`"series"`)) && !escapedDigit.Match(value) {
+		if !mayBeFor(code, text, value) {
 			return nil
 		}
 		t, err := draw.ParseTicket(value)

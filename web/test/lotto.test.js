@@ -215,6 +215,13 @@ function testsIn(brand, start) {
       await drop(page, { "marked.json": `\ufeff${line}\r\n`, "indented.json": indented.join("\n") });
       await sees(page, "#files", /indented.json.*among others, checked/);
       await shows("good", "This draw checks out");
+      await drop(page, { "noted.jsonl": `{"note":"Friday"}\n${line}\n` });
+      await sees(page, "#files", /noted.jsonl.*among others, checked/);
+      await shows("good", "This draw checks out");
+      const respelt = { ...receipt, ticket: receipt.ticket.toLowerCase(), result: { winners: ["Mallory"] } };
+      await drop(page, { "respelt.jsonl": `${line}\n${JSON.stringify(respelt)}\n` });
+      await shows("bad", /respelt\.jsonl/);
+      await page.locator("#files button").last().click();
       await drop(page, { "twice.jsonl": `${line.slice(0, -1)},"ticket":"x"}\n${line}\n` });
       await shows("bad", /twice\.jsonl/);
       await page.locator("#files button").last().click();

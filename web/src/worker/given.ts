@@ -45,11 +45,11 @@ export function objectsIn(file: Uint8Array): string[] {
   return text.slice(start).trim() ? [] : objects;
 }
 
-/** Whether a file is of objects that all have these keys. */
-function allHave(file: Uint8Array, ...keys: string[]): boolean {
+/** Whether a file is of objects, and some or every one of them has these keys. */
+function have(many: "some" | "every", file: Uint8Array, ...keys: string[]): boolean {
   try {
     const objects = objectsIn(file).map((text) => JSON.parse(text));
-    return objects.length > 0 && objects.every((fields) => keys.every((key) => key in fields));
+    return objects.length > 0 && objects[many]((fields) => keys.every((key) => key in fields));
   } catch {
     return false;
   }
@@ -60,7 +60,7 @@ function allHave(file: Uint8Array, ...keys: string[]): boolean {
  * only the keys of a whole JSON object count, or else both the name and the first key of a damaged one.
  */
 function kindOf(file: Uint8Array, name: string): Kind {
-  if (allHave(file, "ticket", "chain", "salt")) return objectsIn(file).length > 1 ? "tickets" : "ticket";
+  if (have("some", file, "ticket", "chain", "salt")) return objectsIn(file).length > 1 ? "tickets" : "ticket";
   const start = new TextDecoder().decode(file.subarray(0, 1 << 16));
   if (!/^\s*\{/.test(start)) return "list";
   let fields: object;
@@ -190,7 +190,7 @@ function isOfBeacon(file: Uint8Array): boolean {
 function whyNoList(file: Uint8Array): string | undefined {
   if (isOfBeacon(file))
     return "it is no file of a draw, and this page cannot check a match or a saved round; the command can";
-  if (allHave(file, "plan", "position")) return "it has many proofs of entry, so give just one line of it";
+  if (have("every", file, "plan", "position")) return "it has many proofs of entry, so give just one line of it";
   const start = new TextDecoder().decode(file.subarray(0, 1 << 16));
   if (/^https?:\S+#plan=\S+\s*$/.test(start)) return "it holds a link, which you can paste into the box for an ID";
   if (start.startsWith("class,bet\nclass ")) return "it has the bets by class, which this page works out from the bets";

@@ -5,6 +5,7 @@ import { drawsNumbers } from "../../../js/src/draw/plan.js";
 import { check } from "../../../js/src/errors.js";
 import { Client, type Round } from "../../../js/src/index.js";
 import { CLAIM_SIZE } from "../../../js/src/registry/claim.js";
+import { tidied } from "../../../js/src/registry/id.js";
 import { readSeries } from "../../../js/src/ticket/claims.js";
 import { parseCode, parseTicket, type Ticket, ticketAt } from "../../../js/src/ticket/index.js";
 import { codeOn, idOf, Parts, verifyBundle } from "../../../js/src/ticket/parts.js";
@@ -23,7 +24,13 @@ function signedSeries(ticket: Ticket, signature: Uint8Array): string {
 }
 
 /** The other way in which JSON can spell a character of a code. */
-const ESCAPED_DIGIT = /\\u00(2[dD]|3\d|[45])/;
+const ESCAPED_DIGIT = /\\u00(2[dD]|3\d|[4-7])/;
+
+/** A quick test, which knows a code however it is typed. */
+function mayBeFor(code: string, text: string): boolean {
+  if (text.includes(code) || text.includes('"series"') || ESCAPED_DIGIT.test(text)) return true;
+  return [...text.matchAll(/"ticket"\s*:\s*"([^"]*)/g)].some(([, typed]) => tidied(typed) === tidied(code));
+}
 
 /** Of many tickets, only this code's are looked at. A series' ticket with no result serves each of its draws. */
 function ownTickets(code: string, piece: Piece): Piece[] {
@@ -31,7 +38,7 @@ function ownTickets(code: string, piece: Piece): Piece[] {
   const [{ claim, part }, own] = [parseCode(code), [] as Piece[]];
   each([piece], ({ bytes }) => {
     for (const text of objectsIn(bytes)) {
-      if (!text.includes(code) && !text.includes('"series"') && !ESCAPED_DIGIT.test(text)) continue;
+      if (!mayBeFor(code, text)) continue;
       const found = parseTicket(text);
       const serves = found.series && !found.result && parseCode(found.ticket).claim === claim;
       const ticket = serves ? ticketAt(found, part) : found;
