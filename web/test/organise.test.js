@@ -598,6 +598,7 @@ function testsIn(brand, start) {
         assert.ok(closes >= earliest && closes <= draw.soonestClosing(client.chain), closes.toJSON());
         await page.selectOption("#closes", "3600");
         await page.click("#register");
+        await page.click("#register-again"); // since it has the first one's title
         await sees(page, "#my-draws > :nth-child(2)", "Soon");
         assert.ok(closingTime((await newest(page)).id) > Date.now() + 3_000_000);
         await sees(page, `${NEWEST} .warn`, /Waiting for its closing time.*open between.*or the draw is void/);
