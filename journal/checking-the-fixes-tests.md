@@ -37,3 +37,5 @@ All else was only read.
 | "asks every server for its lineage once" | The same assertions, but its clock moved from round 30 to 15, so it no longer covers servers that are behind. Those are now asked again, and the old fixture failed one run of two. |
 | `TestTheRoundOfADrawWaitsForAMajorityToo` | Its sleeps had been cut by mistake, and are back. |
 | The weight `1e-7`; the live test's `--weight-column`; the rest | They follow changed rules, or are as strict, by reading. |
+
+A later review, by reading, found three more as strict as before: the stand-in mirror of [UP5](bugs/UP5-members-outrun-their-mirror.md), the page's test that now answers the question about a repeated title, and `doctor`'s reworded warning.

@@ -26,11 +26,11 @@ All were found to scale, on six cores. The first six are in `internal/httpd`, wh
 | 5 | No large document that was in memory was ever refused, so waiters' requests lay behind thousands. | They are refused at once when the line is a second old, or half that beyond a network's first 64 connections. | `TestAServerThatIsBehindRefusesLargeDocumentsAndNothingElse` |
 | 6 | After a restart, the reads that had piled up took the cores from the waiters' handshakes. | In a server's first 10 s, each answer is followed by a pause of 100 ms while a crowd of hellos waits. | `TestOnlyAfterAStartDoReadsGiveWayToACrowdsHandshakes` |
 | 7 | The load's waiters ran the clients' rules by the wall clock, and so blamed mirrors for dials that the load had not begun. | Their clock stands still while the load is behind, as the Go client's does. Lag and the limit of 5 s still go by the wall clock. | **undone** |
-| 8 | The load made one client's eighth dial before another's first. | Clients take turns. | `TestEveryAddressDialsOnceBeforeAnyDialsAgain` |
-| 9 | The load's readers hung up on a handshake after 250 ms, and began another at every mirror in turn. | As in the Go client, the handshake goes on, and a third server is asked only after 2.5 s. | none; **the 2.5 s were undone** |
+| 8 | The load made one client's eighth dial before another's first. | Clients take turns. | **undone** |
+| 9 | The load's readers hung up on a handshake after 250 ms, and began another at every mirror in turn. | As in the Go client, the handshake goes on, and a third server is asked only after 2.5 s. | **undone** |
 
-**Two changes to the load were undone,** because an independent review found that they made it lighter than the Go client is. The load's clock stood still until all its clients' dials were done, where a real client's goes on in steps.
-And after 2.5 s a real client asks all other servers at once. The runs to scale below that say "all" had both changes, so they flatter the product, above all after a crash.
+**All three changes to the load were undone,** because two independent reviews found that they could make it lighter than real clients. The load's clock stood still until all its clients' dials were done, where a real client's goes on in steps.
+A real client makes its dials together, and after 2.5 s asks all other servers at once. The runs to scale below that say "all" had those changes, so they flatter the product, above all after a crash.
 
 **The lost reads had not timed out at a mirror.** The load has one connection for each 100 reads a second. On full cores an answer takes over 10 ms, so reads pile up in the load, and are never sent.
 Run 4 lost 40,880 while only 269 tries took over 250 ms or failed. Such reads still count as lost, and the result now says how many they are.

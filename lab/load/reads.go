@@ -282,7 +282,7 @@ func (r *reader) expired() {
 		r.paused = false
 		r.try(now)
 		return
-	case !r.hedged:
+	case !r.hedged || !r.conn.dialled:
 		r.conn.close()
 	case !r.conn.begun && r.leaveBehind():
 		r.conn = nil

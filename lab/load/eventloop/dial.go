@@ -45,7 +45,7 @@ func Take(tcp *net.TCPConn, secure Secure) (*Socket, error) {
 func (l *Loop) Dial(from netip.Addr, to netip.AddrPort, secure Secure, d Dialer) *Socket {
 	s := newSocket(secure, to)
 	s.dialer = d
-	l.queueDial(from, func() {
+	l.dials = append(l.dials, func() {
 		if s.dialer == nil {
 			return
 		}
@@ -58,25 +58,6 @@ func (l *Loop) Dial(from netip.Addr, to netip.AddrPort, secure Secure, d Dialer)
 		l.Add(s, d)
 	})
 	return s
-}
-
-// queueDial has addresses take turns. Each stands for a machine of its own, whose
-// first dial would not wait for the eighth of another.
-func (l *Loop) queueDial(from netip.Addr, dial func()) {
-	if others, waits := l.further[from]; waits {
-		l.further[from] = append(others, dial)
-		return
-	} else if from.IsValid() {
-		l.further[from] = nil
-	}
-	l.dials = append(l.dials, func() {
-		others := l.further[from]
-		delete(l.further, from)
-		for _, other := range others {
-			l.queueDial(from, other)
-		}
-		dial()
-	})
 }
 
 // begin follows the connection's start. Package tls can only block in a handshake, so that is a coroutine of the loop.

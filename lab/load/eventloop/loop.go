@@ -6,7 +6,6 @@ package eventloop
 import (
 	"container/heap"
 	"context"
-	"net/netip"
 	"sync"
 	"time"
 )
@@ -33,7 +32,6 @@ type Loop struct {
 	timers    timers
 	deferred  tasks
 	dials     tasks
-	further   map[netip.Addr]tasks // the dials of each address that has one among those
 	stopped   bool
 	raw, text []byte // what was just read from a socket, and the same decrypted
 
@@ -48,8 +46,7 @@ func New() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Loop{Tick: tick, poller: p, further: map[netip.Addr]tasks{},
-		raw: make([]byte, 64<<10), text: make([]byte, 16<<10)}, nil
+	return &Loop{Tick: tick, poller: p, raw: make([]byte, 64<<10), text: make([]byte, 16<<10)}, nil
 }
 
 // Run works until [Loop.Stop] or the end of ctx, and then closes every socket.

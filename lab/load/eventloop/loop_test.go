@@ -130,17 +130,3 @@ func TestACrowdsRequestsDoNotWaitForItsOtherHandshakes(t *testing.T) {
 		t.Errorf("%d requests were not made, and the server had %d connections for %d", left, accepted.Load(), crowd)
 	}
 }
-
-func TestEveryAddressDialsOnceBeforeAnyDialsAgain(t *testing.T) {
-	l := chaintest.Must(New())
-	defer l.close()
-	var order []byte
-	for _, host := range []byte{1, 1, 1, 2, 2, 3} {
-		l.queueDial(netip.AddrFrom4([4]byte{127, 0, 0, host}), func() { order = append(order, host) })
-	}
-	for !l.dials.run(dialChunk) {
-	}
-	if !slices.Equal(order, []byte{1, 2, 3, 1, 2, 1}) || len(l.further) > 0 {
-		t.Errorf("the order was %v, and %d addresses are remembered", order, len(l.further))
-	}
-}
