@@ -5,6 +5,18 @@ Two checks record what clients get while servers fail. [The promise check](#the-
 ## The promise check
 [The promise check](../../lab/README.md#the-promise-check) plays a fixed timetable of faults, and judges what clients got against [the list of promises](../../docs/PROMISES.md).
 
+### At 12 members, since `bd7d54a`
+Each ran once, on a machine that others used. The check has not been run at 120 members since d04e1be9.
+
+| commit | kept | broken | unsure, since the cores were full |
+| --- | --- | --- | --- |
+| 0a120dd0 | 62 | none | none |
+| d89be898 | 60 | none | P37, P49 |
+| c12e9de1 | 61 | none | P33 |
+
+On c12e9de1 a tester's own checker also judged about 2,570 rounds and 270 faults, in four clusters of 7 to 11 members with the guard against old disks on. No round, seal, draw or ticket was wrong or lost.
+P42 broke [once](../remainders.md). That tester's other runs found UO1 and UP3 to UP6.
+
 ### At 120 members, with pieces and a relay
 `lab/promises/run.sh full fb16899f` ran once, on 32 EPYC cores of a virtual machine, with 3,120 Go and 12 TypeScript clients. It recorded 1,378,975 delivered rounds, 1,417,378 reads and 310 claims.
 A stray build shared the cores for half a minute, and ended before round 1.
