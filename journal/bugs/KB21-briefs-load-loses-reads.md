@@ -1,6 +1,6 @@
 # KB21: The brief's own load loses reads and deliveries
 
-**State:** fixed in part. **Found by:** a tester. **Tests:** those in the table of causes
+**State:** fixed in part. **Found by:** a tester. **Tests:** those in the table of causes. `TestTheBriefsLoadLosesNothingOn32Cores` is expected to fail, and needs `-crowded`.
 
 **How it showed.** At bd7d54a, on 32 idle cores, six runs of six broke a promise (P27, P30, P35). No answer was wrong.
 
@@ -36,7 +36,18 @@ A real client makes its dials together, and after 2.5 s asks all other servers a
 Run 4 lost 40,880 while only 269 tries took over 250 ms or failed. Such reads still count as lost, and the result now says how many they are.
 A mirror refuses no small read, since that would cost as much as the answer, and bring a second request elsewhere.
 
-## Every run
+## At full size
+These are all the runs of the first command since the fixes, on 32 idle cores, with the load as it was at bd7d54a. No answer was wrong, and no read was refused. Every lost read was one that the load never sent.
+
+| mirrors | cores busy | deliveries missed | reads lost | real clients' longest gap; worst lag |
+| --- | --- | --- | --- | --- |
+| 5 | 71% | 0 | 0 | 2.1 s; 0.14 s |
+| 24 | 96% | **236,975** | **6,231,812** | 2.3 s; **11.6 s** |
+| 24, with `--faults crash` | 97% | 0 | **5,741,486** | **18.2 s; 16.2 s** |
+
+After that crash, every waiter was on time only after 15.5 s. On 24 mirrors, the cores are full before any fault, and the waiters were still making their 320,000 handshakes in the measured rounds.
+
+## The runs to scale
 Each is the command above on six cores of a machine that others used, with `--members 4 --epochs-per-block 30 --lookahead 166s`, and with 8 to 15 rounds and `--clients 2` unless it says otherwise.
 Runs 1 to 5 had the default blocks of ten epochs. Size 6 is 6/32 of the reads and waiters, and so the same load for each core. Size 8 fills the cores, as the whole load does those of the whole machine.
 *Full* mirrors have that share of 18,500 places, by `TALLYGLASS_MIRROR_MAX_CONNECTIONS`. "Given up" counts streams and dials. No answer was wrong.
@@ -96,7 +107,7 @@ Fix 4 gains nothing where mirrors share their cores with the load, and may cost 
 **The cost.** Reads wait longer on full cores, and after a start. A stranger with 600 networks can now take the second streams of a mirror of 38,000 places, which took up to 7,600 (calculated).
 
 **What is left.**
-- None of this has been run at full size.
+- On 24 mirrors the load still fails, and five have been run only once.
 - A crash on cores that were full already leaves no slack: one run of two missed P32 by 0.4 s. Clients finish all their hurried handshakes, though they need only one. Taking the others back was not tried.
 - A hello that gets no turn is dropped after 2 to 3 s, and not at once. That is probably what failed the 57,099 reads of run 9 that had been given a connection. A read that must be rendered still waits up to 2 s for its refusal.
 - [UP1](UP1-second-stream-late.md) was not played again. Second streams that have no rank get no pause of reads.
