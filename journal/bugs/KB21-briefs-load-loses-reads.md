@@ -46,6 +46,7 @@ These are all the runs of the first command since the fixes, on 32 idle cores, w
 | 24, with `--faults crash` | 97% | 0 | **5,741,486** | **18.2 s; 16.2 s** |
 
 After that crash, every waiter was on time only after 15.5 s. On 24 mirrors, the cores are full before any fault, and the waiters were still making their 320,000 handshakes in the measured rounds.
+That is over twenty times as many missed deliveries as at bd7d54a, for no known cause. Fixes 1 to 6 are probably not it: one run without them missed 229,338 and lost 10,629,101 reads, though the host took a tenth of its cores.
 
 ## The runs to scale
 Each is the command above on six cores of a machine that others used, with `--members 4 --epochs-per-block 30 --lookahead 166s`, and with 8 to 15 rounds and `--clients 2` unless it says otherwise.
