@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -48,21 +49,34 @@ func (b *bench) startReaders(ctx context.Context, readers *sync.WaitGroup) error
 		readers.Go(func() { reader.Follow(ctx, 1, b.last) })
 	}
 	front := b.front()
-	for i := range b.Clients * len(front) {
-		// A chain and connections of its own, so that it shares no work with the others.
-		chain, err := beacon.ParseInfo(b.chain.Info())
-		if err != nil {
-			return err
-		}
-		c, err := client.New(chain, b.listOf(i))
-		if err != nil {
-			return err
-		}
+	clients, err := b.newClients(b.Clients * len(front))
+	if err != nil {
+		return err
+	}
+	for i, c := range clients {
 		name := fmt.Sprintf("%s/client-%d", front[i%len(front)].Name, i/len(front))
 		b.clients = append(b.clients, name)
 		readers.Go(func() { b.watch(ctx, c, name) })
 	}
 	return nil
+}
+
+// newClients gives each client a chain and connections of its own, so that it shares no work with the others.
+// They are made side by side, since the keys of 120 members take a quarter of a second to check, and the load waits.
+func (b *bench) newClients(count int) ([]*client.Client, error) {
+	clients := make([]*client.Client, count)
+	var group errgroup.Group
+	group.SetLimit(runtime.NumCPU())
+	for i := range clients {
+		group.Go(func() error {
+			chain, err := beacon.ParseInfo(b.chain.Info())
+			if err == nil {
+				clients[i], err = client.New(chain, b.listOf(i))
+			}
+			return err
+		})
+	}
+	return clients, group.Wait()
 }
 
 // watch records when the real client hands over each verified round.
