@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,5 +45,38 @@ func TestAMirrorsDistanceIsNotTakenForItsLoad(t *testing.T) {
 		all := startMirrors(t, 1, slow(roundTrip, always(200, nil)))
 		all[0].handshakeTime.Store(int64(roundTrip))
 		wantBurstAnswered(t, all.client(atADistance(roundTrip)))
+	})
+}
+
+func burstAtADistantMirror(t *testing.T) (took time.Duration) {
+	advanceTo(1000)
+	c := startMirrors(t, 1, slow(600*time.Millisecond, always(200, nil))).client() // which spares the checks
+	began := time.Now()
+	wantBurstAnswered(t, c)
+	return time.Since(began)
+}
+
+func TestABurstAtADistantMirrorIsAnswered(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) { burstAtADistantMirror(t) })
+}
+
+func TestALineThatKeepsGrowingIsBounded(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(2000)
+		c := startMirrors(t, 1, slow(2*time.Second, always(200, nil))).client()
+		var waiting atomic.Int64
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		for number := range uint64(1200) {
+			waiting.Add(1)
+			reads.Go(func() {
+				c.Transcript(t.Context(), 1+number)
+				waiting.Add(-1)
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		if waiting.Load() > 310 {
+			t.Errorf("%d reads wait, which is more than come in 30 s", waiting.Load())
+		}
 	})
 }

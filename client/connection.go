@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"sync/atomic"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/hearing"
 )
 
 const (
@@ -28,6 +30,9 @@ type connection struct {
 	since time.Time
 	// distance is how long its socket took to open. A kernel answers that, so it does not show how busy the server is.
 	distance time.Duration
+	// alive ends when it seems dead. The requests whose answers have not begun are then sent again on another.
+	alive   context.Context
+	abandon func()
 
 	spoilt         atomic.Bool // it takes no more requests, and is closed when its last has ended
 	users, streams int
@@ -87,17 +92,18 @@ func newTransport() *http.Transport {
 }
 
 // connect makes a handshake. The transport's own limits on that would count a pause of this process against the server.
-func (c *Client) connect(server string) (*connection, error) {
+func (l *line) connect() (*connection, error) {
+	c := l.client
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	defer c.clock.afterFunc(timeout, func() { cancel(context.DeadlineExceeded) }).stop()
 
-	to, _ := url.Parse(server) // it has been checked
+	to, _ := url.Parse(c.servers[l.server]) // it has been checked
 	conn, transport := &connection{lasts: briefLimit, since: time.Now()}, c.transportFor(to)
+	conn.alive, conn.abandon = context.WithCancel(context.Background())
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		began := c.clock.now()
-		socket, err := c.transport.DialContext(ctx, network, address)
-		conn.distance = c.clock.now() - began
+		socket, took, err := l.openSocket(ctx, network, address)
+		conn.distance = took
 		if err == nil && proxyFor(transport, to) == nil {
 			peer, _ := netip.ParseAddrPort(socket.RemoteAddr().String())
 			conn.peer = peer.Addr()
@@ -113,6 +119,47 @@ func (c *Client) connect(server string) (*connection, error) {
 	conn.http, conn.own, conn.room = &http.Client{Transport: own, CheckRedirect: stay}, own, max(1, own.Available())
 	conn.idle = time.AfterFunc(briefLimit, conn.close)
 	return conn, nil
+}
+
+// hurry is for a hearing's question, which has less time than a kernel may take to repeat a packet that was lost.
+func (l *line) hurry() {
+	select {
+	case l.hurried <- struct{}{}:
+	default:
+	}
+}
+
+// openSocket makes another attempt beside one that hangs, if it is hurried. The first to end counts, so the server
+// gets only one handshake.
+func (l *line) openSocket(ctx context.Context, network, address string) (net.Conn, time.Duration, error) {
+	type attempt struct {
+		socket net.Conn
+		took   time.Duration
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	clock, first := l.client.clock, make(chan attempt, 1)
+	var isOver atomic.Bool
+	open := func(began time.Duration) {
+		socket, err := l.client.transport.DialContext(ctx, network, address)
+		if !isOver.Swap(true) {
+			first <- attempt{socket, clock.now() - began, err}
+		} else if err == nil {
+			socket.Close()
+		}
+	}
+	for {
+		began := clock.now()
+		go open(began)
+		for clock.now() < began+hearing.Wait {
+			select {
+			case a := <-first:
+				return a.socket, a.took, a.err
+			case <-l.hurried:
+			}
+		}
+	}
 }
 
 // proxyFor returns nil if a server is reached directly.

@@ -58,6 +58,8 @@ func TestAFeedThatFailsCutsNoReadOnItsConnection(t *testing.T) {
 	readBesideAFeed(t, func(*http.Request) (*http.Response, error) { panic(http.ErrAbortHandler) })
 }
 
+func TestAFeedThatIsSilentCutsNoReadOnItsConnection(t *testing.T) { readBesideAFeed(t, silent) }
+
 func readBesideAFeed(t *testing.T, streams server) {
 	onFakeClock(t, func(t *testing.T) {
 		advanceTo(1)

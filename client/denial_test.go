@@ -190,10 +190,11 @@ func TestAReadGetsNoDenialThatIsOlderThanItself(t *testing.T) {
 // The one good mirror is far away, so most reads run out of time in the client's own queue for it.
 // The beacon halted at round 9. The other reads are each of another round, so that they share no request.
 func TestAServerThatAReadNeverReachedDoesNotCountAsAsked(t *testing.T) {
-	repeat(t, 4, readInAFullQueue) // since the read may be lucky, and get a connection
+	repeat(t, 4, func(t *testing.T) { readInAFullQueue(t, step) }) // since the read may be lucky, and get a connection
+	t.Run("in a queue that keeps growing", func(t *testing.T) { readInAFullQueue(t, 8*step) })
 }
 
-func readInAFullQueue(t *testing.T) {
+func readInAFullQueue(t *testing.T, between time.Duration) {
 	onFakeClock(t, func(t *testing.T) {
 		advanceTo(1000)
 		c := mirrors{startMirror(t, stuckAt(1)), startMirror(t, slow(time.Second, stuckAt(9)))}.client()
@@ -206,7 +207,7 @@ func readInAFullQueue(t *testing.T) {
 					t.Errorf("got %v", err)
 				}
 			})
-			time.Sleep(step)
+			time.Sleep(between)
 		}
 		burst.Wait()
 	})

@@ -30,6 +30,8 @@ type question struct {
 	againAt              []time.Duration // what is left of [askAgainAt]
 	unanswered, underWay bool
 	putAt, failedAt      time.Duration // the last times, by the listening clock
+	doubledAt            time.Duration // when a request last went out beside one that hangs
+	standsUntil          time.Duration // calls that have begun by then do not wait for that one
 }
 
 // A source is what the hearings know of one server.
@@ -56,7 +58,7 @@ type hearings struct {
 	machine *hearing.Machine
 	sources []*source
 	clock   chainClock
-	askedAt time.Duration   // when a hearing last began, or put a question again
+	askedAt time.Duration   // when a hearing last began, or made one of [askAgainAt]
 	wanted  map[uint64]bool // the heights for the next
 	changed chan struct{}   // is closed and replaced when a verdict may have
 	blocks  map[uint64]*heardBlock
@@ -251,7 +253,7 @@ func (c *Client) begin(isDue func(*source) bool, strict bool) (heardAll <-chan s
 			}
 			src.open, src.inTimeUntil = q, now.Listened+hearing.Wait
 			c.noteAsked(src, q)
-			requests.Go(func() { c.putAside(src, q) })
+			requests.Go(func() { c.putAside(src, q, false) })
 		} else if src.open == nil {
 			h.machine.Answer(number, src.url, src.newest)
 		}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"net/http"
 	"testing"
 	"time"
 
@@ -60,21 +61,37 @@ func TestAVeryDistantClientThatLosesItsDatagramsKeepsThePromise(t *testing.T) {
 	loseDatagrams(t, 700*time.Millisecond)
 }
 
-func TestAFeedThatIsSilentCutsNoReadOnItsConnection(t *testing.T) {
-	if known.Bug(t, "UC6", `force closed`) {
-		return
-	}
-	readBesideAFeed(t, silent)
-}
-
-func TestABurstAtADistantMirrorIsAnswered(t *testing.T) {
-	if known.Bug(t, "G7", `too many requests`) {
+func TestAFeedThatIsSilentFailsNoSlowRead(t *testing.T) {
+	if known.Bug(t, "UC6", `no answer in time`) {
 		return
 	}
 	onFakeClock(t, func(t *testing.T) {
-		advanceTo(1000)
-		c := startMirrors(t, 1, slow(600*time.Millisecond, always(200, nil))).client() // which spares the checks
-		wantBurstAnswered(t, c)
+		advanceTo(1)
+		c := startMirrors(t, 1, func(r *http.Request) (*http.Response, error) {
+			if isStream(r) {
+				return silent(r)
+			} else if isSeal(r) || isLineage(r) {
+				return honest(r)
+			}
+			return slow(4500*time.Millisecond, honest)(r)
+		}, offeringHTTP2).client()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		time.AfterFunc(step, func() { c.Wait(ctx, 2) })
+		if _, err := c.Get(ctx, 1); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestABurstAtADistantMirrorIsAnsweredInTime(t *testing.T) {
+	if known.Bug(t, "G7", `it took [34]\d`) {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		if took := burstAtADistantMirror(t); took > promised {
+			t.Errorf("it took %v", took)
+		}
 	})
 }
 

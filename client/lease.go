@@ -26,6 +26,7 @@ type holding struct {
 	pairing gate // its own, so that forged datagrams hold no stream up
 
 	doubtedAt time.Time // when the mirror last named an unknown committee
+	sealed    uint64    // the newest height, by its last status
 
 	// The feed's lock guards the rest.
 	holder     *lease.Holder
@@ -153,8 +154,10 @@ func (h *holding) take(a *lease.Answer) {
 		}
 	case ok && a.Kind != lease.KindPiece:
 		if a.Kind == lease.KindStatus {
+			h.sealed = a.Sealed
 			h.hearObjections(a)
 		}
+		c.noteNewest(h.sealed) // that seal may have come since the status
 		if !slices.ContainsFunc(a.Copies(), h.isFalse) && a.Kind != lease.KindOpenings {
 			h.tell(a)
 		}

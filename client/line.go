@@ -79,6 +79,7 @@ type line struct {
 	calls  calls
 	// servesFiles says that it has refused something as a plain web server does, so it holds an export.
 	servesFiles atomic.Bool
+	hurried     chan struct{} // is heard while a socket is being opened
 
 	mu              sync.Mutex
 	conns           []*connection
@@ -86,6 +87,9 @@ type line struct {
 	lookUps         int       // of draws, that have a connection
 	dialling        int
 	looksAgain      bool // a timer is set for that
+
+	longest int           // the most reads that have waited since none did,
+	grewAt  time.Duration // and when there were last so many
 
 	prompt                bool          // whether the last answer was, and no burst has been dialled for since
 	handshake             time.Duration // how long the last took
@@ -106,7 +110,15 @@ func (l *line) await(ctx context.Context, path string) (*turn, error) {
 		queue = &l.pressing
 	}
 	var place *list.Element
-	l.change(func() { place = queue.PushBack(t) })
+	l.change(func() {
+		if l.reads.Len() == 0 {
+			l.longest = 0
+		}
+		place = queue.PushBack(t)
+		if l.reads.Len() >= l.longest {
+			l.longest, l.grewAt = l.reads.Len(), t.since
+		}
+	})
 	select {
 	case <-t.over:
 	case <-ctx.Done():
@@ -188,7 +200,7 @@ func (l *line) serve(queue *list.List, now time.Duration, may func(*turn) bool) 
 		switch free := slices.IndexFunc(l.conns, (*connection).isFree); {
 		case now-max(t.since, t.excusedAt, l.answeredAt) >= timeout:
 			end(queue, place, context.DeadlineExceeded)
-		case now-t.since >= idleLimit:
+		case l.grewAt-t.since >= idleLimit: // a burst may take its time, but a line that keeps growing needs a bound
 			end(queue, place, errQueued)
 		case free < 0:
 			return
@@ -247,7 +259,7 @@ func (l *line) dialsDue(now time.Duration) int {
 // dial goes on when the requests have ended, since the server may have paid for the handshake already.
 func (l *line) dial() {
 	began := l.client.clock.now()
-	conn, err := l.client.connect(l.client.servers[l.server])
+	conn, err := l.connect()
 	l.change(func() {
 		l.dialling--
 		if err != nil && l.forReads() == 0 && !wasShed(err, l.client.clock.now()-began) {

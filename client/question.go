@@ -64,7 +64,9 @@ var askAgainAt = []time.Duration{hearing.Wait - hedge, hearing.Patience / 2, hea
 
 // putAside puts a hearing's question, and tells the machine how that has ended.
 // A server that has failed is asked again even if no call is waiting, since the hearing will cover later calls too.
-func (c *Client) putAside(src *source, q *question) {
+// A double goes beside a request that hangs, and counts only if it is answered.
+func (c *Client) putAside(src *source, q *question, isDouble bool) {
+	c.lineTo(src.url).hurry()
 	ctx, cancel := context.WithCancel(q.why.attach(context.Background()))
 	defer cancel()
 	defer c.clock.afterFunc(questionTimeout, cancel).stop()
@@ -75,12 +77,15 @@ func (c *Client) putAside(src *source, q *question) {
 	h := c.hearings
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.wake()
+	if named == (spec.Hash{}) && (isDouble || !q.unanswered) {
+		return
+	}
 	number := q.hearing
 	if src.open == q {
 		src.open, src.newest, number = nil, named, h.machine.Next()-1
 	}
 	h.machine.Answer(number, src.url, named)
-	h.wake()
 	q.underWay, q.unanswered = false, named == (spec.Hash{})
 	if q.unanswered {
 		c.noteFailed(src, q)
@@ -98,6 +103,7 @@ func (c *Client) noteFailed(src *source, q *question) {
 			c.hearings.mu.Lock()
 			defer c.hearings.mu.Unlock()
 			if len(q.againAt) == left && c.lineage.conflict() == nil {
+				c.hearings.askedAt = c.clock.now()
 				c.putAgain(src, q)
 			}
 		})
@@ -107,15 +113,15 @@ func (c *Client) noteFailed(src *source, q *question) {
 // putAgain takes the place of a question's next repetition. The committee that the answer names counts for the newest
 // hearing, unless that has a question of its own under way. It needs the lock.
 func (c *Client) putAgain(src *source, q *question) {
-	if q.underWay {
+	if q.underWay || !q.unanswered {
 		return
 	}
 	if src.open == nil {
 		src.open = q
 	}
 	q.underWay, q.putAt, q.againAt = true, c.clock.now(), q.againAt[min(1, len(q.againAt)):]
-	src.inTimeUntil, c.hearings.askedAt = max(src.inTimeUntil, q.putAt+hearing.Wait), q.putAt
-	go c.putAside(src, q)
+	src.inTimeUntil = max(src.inTimeUntil, q.putAt+hearing.Wait)
+	go c.putAside(src, q, false)
 }
 
 // put returns the committee that a server names as its newest, or zero, and whether it has shown its whole lineage.

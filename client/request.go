@@ -58,6 +58,7 @@ func (e tooLong) Unwrap() error { return e.error }
 // An answer keeps its connection until it is closed.
 type answer struct {
 	ctx      context.Context // of its request
+	cancel   func()          // of this attempt
 	response *http.Response
 	line     *line
 	*turn
@@ -65,6 +66,7 @@ type answer struct {
 }
 
 // send returns once an answer has begun. It tries twice, since a server may close an idle connection just then.
+// An attempt that the client itself has abandoned does not count.
 func (l *line) send(ctx context.Context, method, path string, onSend func()) (*answer, error) {
 	// The URL names the chain, so that no cache can answer with another's rounds.
 	c := l.client
@@ -72,7 +74,7 @@ func (l *line) send(ctx context.Context, method, path string, onSend func()) (*a
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	for retried := false; ; retried = true {
+	for retried := false; ; {
 		t, err := l.await(ctx, path)
 		if err == errQueued {
 			return nil, err
@@ -88,9 +90,14 @@ func (l *line) send(ctx context.Context, method, path string, onSend func()) (*a
 			request.Close = t.oneOff
 		}
 		sent := time.Now()
-		response, err := t.conn.http.Do(request)
-		a := &answer{ctx: ctx, response: response, line: l, turn: t}
-		if err == nil {
+		attempt, cancel := context.WithCancel(ctx)
+		keep := context.AfterFunc(t.conn.alive, cancel)
+		response, err := t.conn.http.Do(request.WithContext(attempt))
+		a, isKept := &answer{ctx: ctx, cancel: cancel, response: response, line: l, turn: t}, keep()
+		if !isKept {
+			a.Close()
+			continue
+		} else if err == nil {
 			l.noteAnswer(a.isSuccess() && !response.Close && time.Since(sent) < 2*hedge+t.conn.distance)
 			if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && t.onDate != nil {
 				t.onDate(date)
@@ -101,6 +108,7 @@ func (l *line) send(ctx context.Context, method, path string, onSend func()) (*a
 		if retried || ctx.Err() != nil || t.conn.own == nil {
 			return nil, unavailable(cmp.Or(context.Cause(ctx), err))
 		}
+		retried = true
 	}
 }
 
@@ -117,13 +125,15 @@ func (a *answer) Close() {
 	if a.response != nil {
 		a.response.Body.Close()
 	}
+	a.cancel()
 	spoilt := (!a.whole || a.response.Close) && (a.conn.room == 1 || a.kind == feeding)
 	if spoilt || (isStream(a.path) && !a.isSuccess() && time.Since(a.conn.since) > idleLimit) {
 		a.conn.spoilt.Store(true)
 	}
-	// Other requests may finish first, unless the connection seems dead. They are then better sent again.
-	if a.conn.spoilt.Load() && (a.conn.room == 1 || context.Cause(a.ctx) == context.DeadlineExceeded) {
+	if a.conn.spoilt.Load() && a.conn.room == 1 {
 		a.conn.close()
+	} else if a.conn.spoilt.Load() && context.Cause(a.ctx) == context.DeadlineExceeded {
+		a.conn.abandon()
 	}
 	a.line.giveBack(a.turn)
 }

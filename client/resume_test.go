@@ -3,10 +3,14 @@ package client_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net/http"
+	"path"
+	"strconv"
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
@@ -22,9 +26,6 @@ func TestNoRoundIsBuiltFromASealThatAResumeHasReplaced(t *testing.T) {
 }
 
 func TestAResumeThatMakesNoRoundLateChangesNoBytesEither(t *testing.T) {
-	if known.Bug(t, "TG2", `round 1 has the replaced certificate`) {
-		return
-	}
 	onFakeClock(t, func(t *testing.T) { resumeAfter(t, 0, false) })
 }
 
@@ -52,7 +53,55 @@ func resumeAfter(t *testing.T, halt time.Duration, hasNext bool) {
 		}
 		return respond(404, nil)
 	}))
-	for round := uint64(1); round <= 4; round++ {
+	wantKeptBytes(t, n, c, 4)
+}
+
+// stalledAt is a server whose newest seal is that of a height, until a resume replaces it. No round is late.
+func stalledAt(n *chaintest.Network, height uint64, resumes time.Time) server {
+	rest, replaced := punctual(n), n.OtherSeal(height).JSON()
+	return func(r *http.Request) (*http.Response, error) {
+		epoch, _ := strconv.ParseUint(path.Base(path.Dir(r.URL.Path)), 10, 64)
+		switch {
+		case time.Now().After(resumes):
+		case isSeal(r) && n.HeightOf(epoch) == height:
+			return respond(200, replaced)
+		case isSeal(r) && n.HeightOf(epoch) > height:
+			return respond(404, nil)
+		case isStream(r):
+			return writing(r, func(w io.Writer) {
+				w.Write(spec.StreamHead{Sealed: height}.Event())
+				io.Copy(w, chaintest.Must(rest(r)).Body)
+			})
+		}
+		return rest(r)
+	}
+}
+
+// The client reads that seal as the second of two, so only its streams' heads say that there is no next.
+func TestAClientThatIsFollowingGivesNoReplacedSeal(t *testing.T) {
+	n := chaintest.New(3, 7, spec.Params{StartMS: changingParams.StartMS, RoundsPerEpoch: 2, EpochsPerBlock: 2})
+	for _, height := range []uint64{3, 4} {
+		first := n.RoundsThrough(height-1) + 1
+		current, missing := stalledAt(n, height, n.Due(first-2)), stalledAt(n, height, n.Due(1000))
+		for name, servers := range map[string][]server{"alone": {current}, "its first mirror misses it": {missing, current}} {
+			bubble(t, fmt.Sprint(name, "/", height), func(t *testing.T) {
+				c := newClientOf(n, newFleet(servers...))
+				wantKeptBytes(t, n, c, n.RoundsThrough(height))
+			})
+		}
+	}
+}
+
+func TestAResumeThatEveryMirrorHasMissedChangesNoBytes(t *testing.T) {
+	if known.Bug(t, "TG2", `round 1 has the replaced certificate`) {
+		return
+	}
+	n := chaintest.New(3, 7, spec.Params{StartMS: changingParams.StartMS, RoundsPerEpoch: 2, EpochsPerBlock: 2})
+	onFakeClock(t, func(t *testing.T) { wantKeptBytes(t, n, newClientOf(n, newFleet(stalledAt(n, 1, n.Due(1000)))), 1) })
+}
+
+func wantKeptBytes(t *testing.T, n *chaintest.Network, c *client.Client, through uint64) {
+	for round := uint64(1); round <= through; round++ {
 		if r := chaintest.Must(c.Wait(t.Context(), round)); !bytes.Equal(r.JSON(), n.Open(round).JSON()) {
 			t.Errorf("round %d has the replaced certificate", round)
 		}

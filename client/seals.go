@@ -27,6 +27,8 @@ type blockSeal struct {
 	*sealText
 	cameAt time.Time
 	inUse  atomic.Bool // a round has been built from it
+	// wasNewest says that a server has lacked the next seal. Only the newest can be replaced by a resume.
+	wasNewest atomic.Bool
 }
 
 // A sealText is the little of a verified seal that hearings need.
@@ -106,14 +108,27 @@ func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*bloc
 // sealLasts is for how long a seal is taken to be what its server holds.
 const sealLasts = 3 * time.Second
 
+// noteNewest takes a server's word that it has sealed no block after a height.
+func (c *Client) noteNewest(height uint64) {
+	if height == 0 || height > c.heightOf(c.chain.LastRound()) {
+		return
+	} else if seal := c.heldSeal(c.lastRoundOf(height)); seal != nil {
+		seal.wasNewest.Store(true)
+	}
+}
+
 // mayBeReplaced reports whether a resume may have given a seal's block other certificates since the client read it.
-// The next block's seal settles that. Without it, the sign is that a round of a seal that was read ahead comes late.
+// The next block's seal settles that. Without it, the sign is that the seal's first round comes late.
+// If the seal was the newest, it is enough that a round is its first, or is late.
 func (c *Client) mayBeReplaced(seal *blockSeal, round uint64) bool {
 	if next := c.heldSeal(round + c.chain.RoundsPerBlock()); next != nil {
 		return next.before != seal.pin.Certificates
 	}
-	if seal.inUse.Load() || age(seal.cameAt, time.Now()) <= sealLasts {
+	isFirst, wasNewest := !seal.inUse.Load(), seal.wasNewest.Load()
+	if (!isFirst && !wasNewest) || age(seal.cameAt, time.Now()) <= sealLasts {
 		return false
+	} else if isFirst && wasNewest {
+		return true
 	}
 	c.hearings.mu.Lock()
 	defer c.hearings.mu.Unlock()
@@ -131,6 +146,7 @@ func (c *Client) sealForCopy(ctx context.Context, server string, round uint64) (
 		if err != nil {
 			return nil, fmt.Errorf("the seal of round %d: %w", round, err)
 		}
+		theirs.wasNewest.Store(seal.wasNewest.Load())
 		c.replaceSeal(round, seal, theirs)
 		seal = theirs
 	}

@@ -131,7 +131,8 @@ func (s *stream) mostEvents(wanted int) int {
 
 // prepare fetches the seals of up to two blocks while the connection is free, and returns how many of the wanted
 // events to ask for. Seals exist long before their rounds, except in a halt. It then asks for a single event, which
-// leaves the connection free for the seal when the round has come.
+// leaves the connection free for the seal when the round has come. A seal that a resume could still replace counts
+// as missing, so that every mirror is asked for the next one before each of its rounds.
 func (s *stream) prepare(wanted int) (count int, err error) {
 	perBlock, most := s.chain.RoundsPerBlock(), 2
 	if s.fresh && s.now().After(s.Due(s.next)) { // a round that is due must not wait for the next block's seal
@@ -140,13 +141,19 @@ func (s *stream) prepare(wanted int) (count int, err error) {
 	for blocks := 0; blocks < most && count < wanted; blocks++ {
 		round := s.next + uint64(count)
 		seal, err := s.sealOf(s.ctx, s.server, round)
-		if errors.Is(err, ErrNotYet) || errors.Is(err, ErrUnavailable) {
+		if errors.Is(err, ErrNotYet) {
+			s.noteNewest(s.heightOf(round) - 1)
+			break
+		} else if errors.Is(err, ErrUnavailable) {
 			break
 		} else if err != nil {
 			return 0, err
 		}
-		if s.mayBeReplaced(seal, round) { // if there is a next seal, the end of the halt needs no request
-			_, _ = s.sealOf(s.ctx, s.server, round+perBlock)
+		// If there is a next seal, the round needs no request.
+		if wasNewest := seal.wasNewest.Load(); wasNewest || s.mayBeReplaced(seal, round) {
+			if _, err := s.sealOf(s.ctx, s.server, round+perBlock); err != nil && wasNewest {
+				break
+			}
 		}
 		count += int(perBlock - (round-1)%perBlock)
 	}
@@ -184,7 +191,10 @@ func (s *stream) listen(path string, count int) error {
 		e, err := events.next()
 		if err != nil {
 			return err
-		} else if e.name != "" && e.name != "message" { // a head proves nothing, and the next question asks for more
+		} else if e.name == spec.HeadEvent {
+			s.noteNewest(spec.SealedIn(e.data))
+		}
+		if e.name != "" && e.name != "message" {
 			continue
 		}
 		if s.left.Add(-1) == 0 { // should the seal be missing, it can then come on this connection

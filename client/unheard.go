@@ -8,8 +8,8 @@ import (
 	"tallyglass.example/tallyglass/internal/hearing"
 )
 
-// An answer covers later calls, but a failure does not: its server may be back, and able to refute a forgery.
-// This file says when a subject may go on without the servers that have not been heard on it.
+// An answer covers later calls, but a failure or a silence does not: its server may be back, and able to refute
+// a forgery. This file says when a subject may go on without the servers that have not been heard on it.
 
 // lastWord is the time for an answer, if a question is put again as the wait for it ends.
 const lastWord = 200 * time.Millisecond
@@ -92,8 +92,15 @@ func (c *Client) excuse(src *source, asked []*question, w waiter, confirmed bool
 		}
 		return q.failedAt >= min(q.began, w.since)+limit && q.failedAt+stands >= w.since
 	}
-	if len(asked) == 0 || slices.ContainsFunc(asked, hasHadItsTime) {
-		return 0, len(asked) > 0
+	if len(asked) == 0 {
+		return 0, false
+	}
+	for _, q := range slices.Backward(asked) {
+		if hasHadItsTime(q) && confirmed && q.hasHung() {
+			return c.excuseSilence(src, q, w)
+		} else if hasHadItsTime(q) {
+			return 0, true
+		}
 	}
 	q := asked[0]
 	if left := q.began + limit - now; left > 0 {
@@ -101,4 +108,23 @@ func (c *Client) excuse(src *source, asked []*question, w waiter, confirmed bool
 	}
 	c.putAgain(src, q)
 	return q.deadline(limit, w.calledAt) - now, false
+}
+
+// hasHung is for a question that has had its time.
+func (q *question) hasHung() bool { return q.underWay || q.failedAt > q.putAt+hearing.Wait }
+
+// excuseSilence doubles a request that has had its time, since it may be lost though its server is back. A call waits
+// for that unless the server has been asked without a break, or a busy reader would do little but wait.
+// It needs the lock.
+func (c *Client) excuseSilence(src *source, q *question, w waiter) (time.Duration, bool) {
+	now, over := c.clock.now(), max(q.deadline(hearing.Wait, w.calledAt), q.doubledAt+hearing.Wait)
+	if over < w.since {
+		q.doubledAt, q.standsUntil, over = now, over+hedge, now+hearing.Wait
+		if now <= q.standsUntil {
+			q.standsUntil = over
+		}
+		src.inTimeUntil = max(src.inTimeUntil, over)
+		go c.putAside(src, q, true)
+	}
+	return over - now, now >= over || w.calledAt <= q.standsUntil
 }

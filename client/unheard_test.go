@@ -1,15 +1,20 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
@@ -183,5 +188,89 @@ func TestAWaitAfterABreakHearsAMirrorThatIsBackJustBeforeTheRound(t *testing.T) 
 		backIn(time.Second - step)
 		r, err := c.Wait(t.Context(), 28)
 		wantNoForgery(t, r, err)
+	})
+}
+
+// The first request stays lost, and runs out after 10 s.
+func TestASilenceCoversNoLaterRead(t *testing.T) {
+	for _, later := range []time.Duration{300 * time.Millisecond, 3 * time.Second, 9300 * time.Millisecond} {
+		withEachThief(t, later.String(), func(t *testing.T, round uint64, thieves []server, bound time.Duration) {
+			mirror, backIn := comingBack(silent, bound-step)
+			c := newClientOf(changing(), newFleet(append(thieves, mirror)...))
+			c.Get(t.Context(), round)
+			time.Sleep(later)
+			backIn(0)
+			r, err := c.Get(t.Context(), round)
+			wantNoForgery(t, r, err)
+		})
+	}
+}
+
+func TestABusyReaderKeepsAskingASilentMirrorAndWaitsForItOnce(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		mirror, backIn := comingBack(silent, step)
+		f := newFleet(forgeries()[25], forgeries()[25], mirror)
+		c := newClientOf(changing(), f)
+		c.Get(t.Context(), 25)
+		start, before := time.Now(), f.lineages.Load()
+		backIn(3 * time.Second)
+		for range 40 {
+			time.Sleep(100 * time.Millisecond)
+			c.Get(t.Context(), 25)
+		}
+		if took, asked := time.Since(start), f.lineages.Load()-before; took > 4*time.Second || asked > 6 {
+			t.Errorf("4 s of reads took %v, and %d questions", took, asked)
+		}
+		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
+	})
+}
+
+func TestASocketThatHangsKeepsNoMirrorUnheard(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		all := append(startMirrors(t, 2, forgeries()[25]), startMirror(t, serving(changing(), 3)))
+		var isBack atomic.Bool
+		c := all.clientOf(genesisOf(changing()), client.AdjustTransport(func(transport *http.Transport) {
+			dial := transport.DialContext
+			transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+				if strings.HasPrefix(address, "2.") && !isBack.Load() {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return dial(ctx, network, address)
+			}
+		}))
+		c.Get(t.Context(), 25)
+		time.Sleep(time.Second)
+		isBack.Store(true)
+		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
+	})
+}
+
+// The second mirror answers its first question before it has the draw's block.
+func TestABusyReaderBesideADeadMirrorHoldsNoDrawUp(t *testing.T) {
+	n := chaintest.New(1, 4, spec.Params{StartMS: changingParams.StartMS, RoundsPerEpoch: 2, EpochsPerBlock: 15})
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(32)
+		good, began := serving(n, 0), time.Now()
+		behind := onLineage(func(r *http.Request) (*http.Response, error) {
+			if time.Since(began) > time.Second {
+				return good(r)
+			}
+			pin := append(n.Seal(1).NextHeader.Bytes(), n.Seal(1).NextCertificate...)
+			return respond(200, (&spec.Lineage{Pins: []spec.Hex{pin}}).JSON())
+		}, dead)
+		c := newClientOf(n, newFleet(good, behind, dead))
+		r := chaintest.Must(c.Get(t.Context(), 31))
+		ctx, cancel := context.WithTimeout(t.Context(), promised)
+		defer cancel()
+		go func() {
+			for delay.Sleep(ctx, time.Second) {
+				c.Get(ctx, 31)
+			}
+		}()
+		if _, err := c.Confirm(ctx, r); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -667,6 +667,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UC2b](bugs/UC2b-lost-datagrams-cost-over-5-s.md) | When datagrams stopped, a distant Go client had over 5 s without a round | fixed in part | a tester |
 | [UC3](bugs/UC3-export-still-read-once-a-second.md) | An export was still read once a second if a missing file got a page or 400 | fixed | a tester |
 | [UC6](bugs/UC6-feed-closes-a-shared-connection.md) | Over HTTP/2, a feed that failed cut the client's own reads | fixed in part | a tester |
+| [ZF1](bugs/ZF1-long-list-finds-a-stamp-late.md) | With a long list, TypeScript asked its last mirrors for a stamp minutes late | fixed | a review |
+| [ZF2](bugs/ZF2-reads-hold-a-draw-up.md) | Beside a dead mirror, a program's own reads held its draw up | fixed | a review |
 | [UD1](bugs/UD1-series-deadline-is-false.md) | The page gave a series a deadline that was a day too late | fixed | a tester |
 | [UD2b](bugs/UD2b-announced-lotto-takes-early-bets.md) | An announced lotto took bets while its sales were open | fixed | a tester |
 | [UD3](bugs/UD3-slow-link-accepts-a-drawn-ticket.md) | A buyer with a slow clock and a slow link accepted a drawn ticket | fixed | a tester |

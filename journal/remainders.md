@@ -16,12 +16,12 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | KB3 | A mirror with a slow clock follows liars. | [KB5](bugs/KB5-slow-clock-denies-rounds.md) |
 | LM1 | A keno's column of stakes has no title, and is taken for marked numbers. | [UD4](bugs/UD4-keno-counts-other-columns.md) |
 | XL1 | A conditional format or a picture disguises a cell, or a plan binds no workbook. | [XL1](bugs/XL1-formats-fool-the-checker.md) |
-| TG2 | A copy comes from a mirror that still serves the replaced seal. | [TG2](bugs/TG2-client-keeps-a-replaced-seal.md) |
+| TG2 | One mirror has the new seal, but the next block is not sealed yet. | [TG2](bugs/TG2-client-keeps-a-replaced-seal.md) |
 | KB21 | 500 clients on each core were 16.6 s late after a halt. | [R12](bugs/R12-crowd-collapses.md), and [a run](results/promises.md) |
 | CO3 | In a beacon that has shrunk, a member that loses its keys' disk needs the first committee's count of witnesses. | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) |
 | LB2 | A block that very few members hold is found slowly. | [LB1](bugs/LB1-large-block-never-arrives.md) |
 | KB25 | With no majority, a relay's first read of a distant round can get 503. | [RC2](bugs/RC2-relay-has-no-past.md) |
-| G7 | Thousands of reads at once fail at near mirrors too. | [G7](bugs/G7-burst-of-reads.md) |
+| G7 | Thousands of reads at once take over 5 s at near mirrors too. | [G7](bugs/G7-burst-of-reads.md) |
 | KB24 | Several networks take all of a relay's workers while a mirror hangs. | [SV3](bugs/SV3-one-reader-blocks-the-past.md) |
 | RE3 | The flood comes from thousands of other networks. | [RE3](bugs/RE3-flood-hides-old-draws.md) |
 | H9 | In a browser, look-ups hold all four places at a server. | [RE1](bugs/RE1-reads-wait-behind-look-ups.md) |

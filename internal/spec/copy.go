@@ -45,6 +45,15 @@ func (h StreamHead) Event() []byte {
 	return fmt.Appendf(nil, "event: %s\ndata: %d %s\n\n", HeadEvent, h.Sealed, h.Committee)
 }
 
+// SealedIn returns the height that a head's data names, or 0.
+func SealedIn(head []byte) uint64 {
+	digits, _, _ := bytes.Cut(head, []byte(" "))
+	if height, ok := parseDecimal(digits); ok {
+		return height
+	}
+	return 0
+}
+
 // parseDecimal accepts one spelling of each number that is exact in JavaScript.
 func parseDecimal(text []byte) (uint64, bool) {
 	n, err := strconv.ParseUint(string(text), 10, 53)

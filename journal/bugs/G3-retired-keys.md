@@ -4,13 +4,21 @@
 
 **Now.** [One hearing](../clients-hearing.md) has replaced the fix below. A draw waits for a majority, and a reader hears an honest mirror for 2.5 s.
 
-**What is left.** A reader is fooled if every honest mirror is away for its whole hearing. No client that goes on beside dead mirrors can prevent that, as is shown below. Nor is a mirror that returns heard at once:
+**A request that hung.** If the thief had most of the list, a lost request excused its mirror for 10 s in Go and 5 s in TypeScript, though that mirror was back. A call now sends a second beside it once it has had its 0.75 s,
+and waits for that unless the mirror has been asked without a break. Go also opens another socket beside one that hangs, and keeps the first that opens. The first request runs on, so no wait is shorter.
+The tests are `TestASilenceCoversNoLaterRead`, the two after it, and `js/test/unheard.test.js`.
 
-- A failure stands for up to 0.25 s, and the request at a hearing's end has only 0.2 s.
-- If the thief has most of the list, a later read asks a failed mirror only once, and does not replace a request that has hung for under 10 s.
+That costs a read 0.75 s beside a silent mirror, if it comes after a break of 0.25 to 1 s or more. So does a wait after a break ([UC5](UC5-wait-is-late-beside-a-hung-mirror.md)).
+A busy reader sends that mirror a request every 0.75 s. Repeating the request in the background would delay no read, but would miss a mirror that is back just before one.
+
+**What is left.** A reader is fooled if every honest mirror is away for its whole hearing. No client that goes on beside dead mirrors can prevent that, as is shown below. After such a hearing, a mirror that returns is not always heard at once:
+
+- A failure or a silence stands for up to 0.25 s, and the request at a hearing's end has only 0.2 s.
+- If the thief has most of the list, a later read asks a failed mirror only once. A busy reader hears a silent one up to 1 s and a round trip after its return.
+- In Go, a question waits for a TLS handshake that is under way, for up to 5 s.
 - A client that keeps streams hears the mirror when those dial it again.
 
-Closing these would have every read or round wait beside one bad mirror ([XS4](XS4-failure-covers-later-reads.md)).
+Closing these would have every read or round wait beside one bad mirror ([XS4](XS4-failure-covers-later-reads.md)), or add handshakes at one that is overloaded.
 
 **How it showed.** With a retired quorum's keys at one mirror of three, `get` printed a forged round in 33 runs of 40.
 

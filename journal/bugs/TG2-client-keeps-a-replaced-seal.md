@@ -1,6 +1,6 @@
 # TG2: After a resume, clients gave rounds whose bytes no server gave
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestNoRoundIsBuiltFromASealThatAResumeHasReplaced`, `js/test/resume.test.js`, `TestAResumeThatMakesNoRoundLateChangesNoBytesEither` (expected to fail)
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestNoRoundIsBuiltFromASealThatAResumeHasReplaced`, `js/test/resume.test.js`, `TestAResumeThatMakesNoRoundLateChangesNoBytesEither`, `TestAClientThatIsFollowingGivesNoReplacedSeal`, `js/test/streams.test.js`; `TestAResumeThatEveryMirrorHasMissedChangesNoBytes` is expected to fail
 
 **How it showed.** The members lost a block and were resumed. One mirror had kept it, and waiting clients had read its seal ahead. The new block pinned other certificates.
 Go gave a whole block of rounds with the replaced ones, and TypeScript one round. The values were the same.
@@ -9,12 +9,17 @@ Go gave a whole block of rounds with the replaced ones, and TypeScript one round
 
 **Fix.** They ask the copy's mirror again if the next block's seal refutes the one that they hold. Without a next seal, they do so if theirs is over 3 s old and its first round comes over 3 s late.
 
-**Cost.** One request, which may need a handshake, before the first round after such a halt.
+A resume need make no round late, but it can replace only the newest seal. A stream's head and a lease's status name that height, and a refusal of the next seal shows it too. Clients doubt such a seal until they have the next.
+Their streams stop short of its block, and then ask for the next seal before each round. They also read it again for its first round, and for any that is late.
 
-**What is left.** If the resume makes no round 3 s late, a client can give the replaced certificate until it reads the next seal. So can one whose copy comes from a mirror that still serves the old seal.
+**Cost.** One request, which may need a handshake, before the first round after such a halt. While the rounds of the newest sealed block come out, as when agreement has stalled for a whole lookahead,
+each stream makes two requests a round, as in a halt. A healthy beacon's clients make no more than before.
+
+**What is left.** A client gives the replaced certificate until one of its mirrors has shown it the new seal or the next. If all have missed the resume, it sees just what it would see without one, so no fix is possible.
+Otherwise that takes until the next block is sealed, and a round more. Rounds that were given before a resume keep their old certificate in any case.
 
 **Failed attempt.** Asking again whenever the next seal is missing closes the first case. But healthy clients then make requests in the middle of a stream, and on leases.
 Reading a third seal ahead, or ending each request with its block, broke the tests' limits on requests too.
 
 Another attempt asked again only if a server had refused the next seal. That passes the test, whose client starts at the block in doubt. But a client that is already following reads that seal
-as the second of two, and asks for no third. So the rule would have silenced the test and left the usual case, and it was dropped.
+as the second of two, and asks for no third. So the rule would have silenced the test and left the usual case, and it is kept only beside the heads.

@@ -144,6 +144,21 @@ test("a watcher has a first and a second stream, checks each round once, and fet
   assert.deepEqual([open(), failures], [[], []]);
 });
 
+test("a watcher gives no certificate that a resume has replaced, though no round is late", async () => {
+  const net = network({ servers: 1 });
+  const pin = seal.pin.slice(0, 464) + "ab".repeat(32) + seal.pin.slice(528);
+  const replaced = { ...seal, pin, epochs: [sealOf(1).replace(certificate, "ab".repeat(certificate.length / 2))] };
+  const fetch = async (address, options) => {
+    const answer = await net.fetch(address, options);
+    if (since(BLOCK - 1)) return answer;
+    if (address.includes("/epochs/1/")) return Response.json(replaced);
+    if (address.includes("/epochs/2/")) return new Response("{}", { status: 404, headers: { "Retry-After": "1" } });
+    const transform = (piece, out) => out.enqueue(Buffer.from(`${Buffer.from(piece)}`.replace("data: 9 ", "data: 2 ")));
+    return new Response(answer.body.pipeThrough(new TransformStream({ transform })), answer);
+  };
+  atMost(await run(follow(new Client(chain, net.urls, { fetch }), BLOCK + 3)), 30);
+});
+
 test("a handover that is to come delays no round, though a server is silent", async (t) => {
   const { client, of } = network({ servers: 4, silent: (server) => server === 3 });
   const { committees } = chain.lineage;

@@ -43,6 +43,16 @@ for (const { thief, round, known } of forgeries) {
           isNotFooled(await read());
         });
       }
+      for (const later of [300, 3000, 4300]) {
+        test(`by ${thieves.length}, if a server that lost a request is back for a read ${later} ms later`, async () => {
+          const honest = comingBack(silent, bound - 50);
+          const { read } = start(...thieves, honest);
+          await read();
+          await elapse(pause(later));
+          honest.backIn(0);
+          isNotFooled(await read());
+        });
+      }
       for (const early of [10, 120]) {
         test(`by ${thieves.length}, if a server is back ${early} ms before the hearing ends`, async () => {
           const honest = comingBack(dead, early);
@@ -88,6 +98,23 @@ test("a dead server holds up only the first read that has a majority", async () 
     assert.deepEqual([value.round, took], [1, 0]);
   }
   assert.ok(net.asked.length <= 18, `it asked ${net.asked.length} times`);
+});
+
+test("a busy reader keeps asking a silent server, and waits for it once", async () => {
+  const [{ thief, round }, honest] = [forgeries[0], comingBack(silent)];
+  const net = network(thief, thief, honest);
+  const client = net.client(0);
+  await elapse(client.get(round));
+  net.asked.length = 0;
+  for (let reads = 0; reads < 40; reads++) {
+    if (reads === 30) {
+      assert.ok(net.asked.length <= 4, `it asked ${net.asked.length} times`);
+      honest.backIn(0);
+    }
+    await elapse(pause(100));
+    assert.equal((await elapse(client.get(round))).took, 0);
+  }
+  assert.equal((await elapse(client.get(round))).error?.code, "conflict");
 });
 
 test("a round that one server of three gave is confirmed for a draw only once another holds it", async () => {

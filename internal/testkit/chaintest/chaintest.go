@@ -175,9 +175,12 @@ func (n *Network) Seal(height uint64) *spec.Seal {
 
 // OtherFirstSeal returns a seal of the first block that pins other certificates of the same headers.
 // A resume can bring that about, if it replaces the second block.
-func (n *Network) OtherFirstSeal() *spec.Seal {
-	s := n.Seal(1)
-	s.NextHeader.Certificates = spec.Hash{}
+func (n *Network) OtherFirstSeal() *spec.Seal { return n.OtherSeal(1) }
+
+// OtherSeal is the same for any block that the first committee seals.
+func (n *Network) OtherSeal(height uint64) *spec.Seal {
+	s := n.Seal(height)
+	s.NextHeader.Certificates = s.Epochs[0].Header.Certificates
 	for i, e := range s.Epochs {
 		s.Epochs[i].Certificate = n.Certify(e.Header, n.QuorumFrom(i+2))
 		s.NextHeader.Certificates = s.Epochs[i].Certificate.Pin(s.NextHeader.Certificates)

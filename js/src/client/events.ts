@@ -4,6 +4,9 @@ import { malformed, TallyglassError } from "../errors.js";
 /** Gives the next piece of an answer, or nothing at its end. */
 export type Pieces = () => Promise<Uint8Array | undefined>;
 
+/** Is told the newest height that a mirror says it has sealed. */
+export type OnHead = (sealed: number) => void;
+
 /** All of a round that its seal does not give. A mirror that has no round to repeat sends round 0. */
 export interface Copy {
   round: number;
@@ -18,8 +21,8 @@ const MAX_GAP = 16 << 10;
  * alone proves nothing, since some proxies pass it on and hold the rest back. The last copy is given only when the answer
  * has ended, so the connection is free by then.
  */
-export async function readCopies(pieces: Pieces, count: number): Promise<AsyncIterable<Copy>> {
-  const events = new EventReader(pieces);
+export async function readCopies(pieces: Pieces, count: number, onHead?: OnHead): Promise<AsyncIterable<Copy>> {
+  const events = new EventReader(pieces, onHead);
   await events.begin();
   return (async function* () {
     for (let left = count; left > 0; left--) {
@@ -51,7 +54,10 @@ export class EventReader {
   #hasEnded = false;
   #id = "";
 
-  constructor(readonly read: Pieces) {}
+  constructor(
+    readonly read: Pieces,
+    readonly onHead?: OnHead,
+  ) {}
 
   /** Returns once a line has come, or the stream has ended. */
   async begin(): Promise<void> {
@@ -59,8 +65,8 @@ export class EventReader {
   }
 
   /**
-   * The next message or empty comment, or nothing at the end of the stream. It passes over named events. The only one
-   * that mirrors send is the head, and a hearing's question proves what that merely says.
+   * The next message or empty comment, or nothing at the end of the stream. It returns no named event. The only one
+   * that mirrors send is the head.
    */
   async next(): Promise<Event | undefined> {
     for (let [size, data, name, isBeat] = [0, [] as string[], "", false]; ;) {
@@ -75,7 +81,10 @@ export class EventReader {
       else if (line !== "") isBeat ||= field === "" && value === "";
       else if (data.length > 0 && ["", "message"].includes(name)) return { id: this.#id, data: data.join("\n") };
       else if (data.length === 0 && isBeat) return { id: this.#id };
-      else [data, name, isBeat] = [[], "", false];
+      else {
+        if (name === "head") this.onHead?.(parseInt(data[0], 10));
+        [data, name, isBeat] = [[], "", false];
+      }
     }
   }
 

@@ -68,11 +68,13 @@ export class Hearings {
   /** The heights for the next hearing. */
   readonly #wanted = new Set<number>();
   readonly #waiters = new Set<() => void>();
-  /** When a hearing last began, or put a question again. */
+  /** When a hearing last began, or made one of ASK_AGAIN_AT. */
   #askedAt = 0;
   /** Since when the client has kept streams, if it does. */
   #followingSince?: number;
   #sweptAt = -Infinity;
+  /** How many requests are under way beside others that hang. */
+  #doubles = 0;
   /** The client is on time until then. Only the second goes back to a hearing in which K showed their pins. */
   #onTimeUntil = -Infinity;
   #confirmedUntil = -Infinity;
@@ -344,7 +346,9 @@ export class Hearings {
         source.asked = source.asked.filter((asked) => !covers(asked) || !asked.attempts!.isStale(calledAt));
       const asked = source.asked.filter(covers);
       if (asked.length === 0) return 0;
-      if (asked.some(({ attempts }) => attempts!.haveHadTheirTime(limit, calledAt, since, now))) return Infinity;
+      const spent = asked.filter(({ attempts }) => attempts!.haveHadTheirTime(limit, calledAt, since, now)).at(-1);
+      if (spent && !confirmed) return Infinity;
+      if (spent) return spent.attempts!.outwait(calledAt, since, now, () => this.#double(mirror, spent));
       const attempts = asked[0].attempts!;
       if (now < attempts.began + limit) return attempts.began + limit - now;
       this.#putAgain(mirror, asked[0]);
@@ -403,11 +407,14 @@ export class Hearings {
   #goOn(): void {
     const now = this.#listened.now();
     this.#sources.forEach(({ asked }, mirror) => {
-      for (const question of asked)
-        if (now >= (question.attempts?.nextAt ?? Infinity)) this.#putAgain(mirror, question);
+      for (const question of asked) {
+        if (now < (question.attempts?.nextAt ?? Infinity) || question.attempts!.underWay) continue;
+        this.#askedAt = now;
+        this.#putAgain(mirror, question);
+      }
     });
     const isBusy = ({ open, asked }: Source) => open || asked.some(({ attempts }) => attempts?.nextAt !== undefined);
-    if (!this.#sources.some(isBusy)) this.#listened.rest();
+    if (this.#doubles === 0 && !this.#sources.some(isBusy)) this.#listened.rest();
     if (this.#machine.isOver(this.#machine.begun, this.#listened.now())) {
       const isHeard = (height: number) => this.#hearingFor({ height }, this.#clock.now()) <= this.#machine.begun;
       for (const height of this.#wanted) if (!this.hasSuccessor(height) || isHeard(height)) this.#wanted.delete(height);
@@ -441,8 +448,9 @@ export class Hearings {
   /**
    * Puts a hearing's question for as long as that teaches something, and tells the machine how it has ended. A server
    * that has failed is asked again even if no call is waiting, since the hearing will cover later calls too.
+   * A double goes beside a request that hangs, and counts only if it is answered.
    */
-  async #putAside(mirror: number, question: Question, attempts: Attempts): Promise<void> {
+  async #putAside(mirror: number, question: Question, attempts: Attempts, isDouble = false): Promise<void> {
     const [source, ended] = [this.#sources[mirror], new AbortController()];
     const expire = () => {
       if (source.checking === 0 && this.#listened.now() - source.taughtAt >= QUESTION_TIMEOUT) ended.abort();
@@ -455,6 +463,7 @@ export class Hearings {
       (error) => (failure = error),
     );
     cancel();
+    if (!named && (isDouble || !question.attempts)) return this.#goOn();
     const isNewest = source.open?.question === question;
     if (isNewest) [source.open, source.newest] = [undefined, named];
     this.#machine.answer(isNewest ? this.#machine.begun : question.hearing, mirror, named);
@@ -468,10 +477,16 @@ export class Hearings {
   #putAgain(mirror: number, question: Question): void {
     const { attempts } = question;
     if (!attempts || attempts.underWay) return;
-    attempts.notePut((this.#askedAt = this.#listened.now()));
+    attempts.notePut(this.#listened.now());
     const done = this.#putAside(mirror, question, attempts);
     this.#sources[mirror].open ??= { question, done };
     this.#listened.listen(() => this.#goOn());
+  }
+
+  #double(mirror: number, question: Question): void {
+    this.#doubles++;
+    this.#listened.listen(() => this.#goOn());
+    void this.#putAside(mirror, question, question.attempts!, true).finally(() => this.#doubles--);
   }
 
   /** Returns the committee that a server names as its newest, if any, and whether it has shown its whole lineage. */

@@ -32,6 +32,9 @@ const MAX_REPLY = 4 << 10;
 /** The pause between tries, in milliseconds: at least, at most, and while the ID's window is still far off. */
 const [SHORTEST_PAUSE, LONGEST_PAUSE, EARLY_PAUSE] = [250, 5000, 60_000];
 
+/** A longer list is gone through as soon as one of so many servers, since the only good one may be its last. */
+const MOST_PAUSES = 8;
+
 const newer = (a: Stamp | undefined, b: Stamp) => (a && (a.final || (!b.final && a.height >= b.height)) ? a : b);
 
 /** A stamp begins with its block's last header, and the pin. */
@@ -109,7 +112,8 @@ export class Registry {
     const { chain, servers } = this;
     const block = chain.lineage.params.roundsPerBlock * chain.period;
     const nearsAt = +closingTime(id) - 2 * (lookaheadOf(chain.info, chain.committees) + block + EARLY_PAUSE);
-    const pause = Math.min(Math.max(block / 2, SHORTEST_PAUSE), LONGEST_PAUSE);
+    const share = Math.min(1, MOST_PAUSES / servers.urls.length);
+    const pause = share * Math.min(Math.max(block / 2, SHORTEST_PAUSE), LONGEST_PAUSE);
     const rest = (time: number, signal: AbortSignal) => sleep(servers.now() < nearsAt ? EARLY_PAUSE : time, signal);
     let stamp: Stamp | undefined;
     let refusal: ServerFailure | undefined;

@@ -27,8 +27,11 @@ export class Seals {
   /** Each block's, by its first epoch. */
   readonly #held = new Map<number, Seal>();
   readonly #texts = new WeakMap<Seal, SealText>();
-  /** When each came, until it is used for a copy. A resume may replace one that is read ahead. */
   readonly #cameAt = new WeakMap<Seal, number>();
+  /** Those from which a round has been built. */
+  readonly #used = new WeakSet<Seal>();
+  /** Those whose next a server has lacked. Only the newest can be replaced by a resume. */
+  readonly #newest = new WeakSet<Seal>();
 
   constructor(
     readonly chain: Chain,
@@ -73,20 +76,34 @@ export class Seals {
   async complete({ round, opening }: Copy, get: Get): Promise<Uint8Array> {
     const { params } = this.chain.lineage;
     const seal = await this.of(round, get);
-    const next = this.#texts.get(this.held(round + params.roundsPerBlock)!);
-    const isRecent = Math.abs(Date.now() - (this.#cameAt.get(seal) ?? Date.now())) <= SEAL_LASTS;
-    const isKept = next
-      ? next.before === this.#texts.get(seal)!.certificates
-      : isRecent || this.hearings.overdue(round) <= SEAL_LASTS;
-    if (isKept && this.hearings.pins.versions(this.hearings.heightOf(round)).size <= 1) {
-      this.#cameAt.delete(seal);
+    if (!this.#mayBeReplaced(seal, round) && this.hearings.pins.versions(this.hearings.heightOf(round)).size <= 1) {
+      this.#used.add(seal);
       const build = builderOf(params, seal.epochs[this.#epochOf(round) - this.#blockOf(round)]);
       return utf8(JSON.stringify(build(round, fromHex(opening))));
     }
     const body = await get(`/v1/rounds/${round}`, MAX_ROUND);
     await this.screen(body, get, round);
-    this.#cameAt.delete(this.held(round) ?? seal);
+    this.#used.add(this.held(round) ?? seal);
     return body;
+  }
+
+  /** Takes a server's word that it has sealed no block after a height. */
+  noteNewest(height: number): void {
+    const seal = this.#held.get((height - 1) * this.chain.info.genesis.cap);
+    if (seal) this.#newest.add(seal);
+  }
+
+  /**
+   * Whether a resume may have given a seal's block other certificates since it came. The next block's seal settles that.
+   * Without it, the sign is that the seal's first round comes late. If the seal was the newest, it is enough that a
+   * round is its first, or is late.
+   */
+  #mayBeReplaced(seal: Seal, round: number): boolean {
+    const next = this.#texts.get(this.held(round + this.chain.lineage.params.roundsPerBlock)!);
+    if (next) return next.before !== this.#texts.get(seal)!.certificates;
+    if (Math.abs(Date.now() - this.#cameAt.get(seal)!) <= SEAL_LASTS) return false;
+    const [isFirst, isLate] = [!this.#used.has(seal), this.hearings.overdue(round) > SEAL_LASTS];
+    return this.#newest.has(seal) ? isFirst || isLate : isFirst && isLate;
   }
 
   /** The seal of a round's block. Whoever serves a round has its seal too, and the handovers that both need. */
@@ -98,17 +115,22 @@ export class Seals {
   /**
    * Fetches the seals of a round's block and of the next, and returns how many rounds from that one on they cover.
    * Seals usually exist minutes ahead, but it is no fault if a mirror lacks one until it has the round. They then count
-   * for that round alone, since a resume may be about to give its block other certificates.
+   * for that round alone, since a resume may be about to give its block other certificates. For the same reason, the
+   * next block does not count while its seal is the newest.
    */
   async ahead(round: number, get: Get): Promise<number> {
     const { roundsPerBlock } = this.chain.lineage.params;
+    let covered = 0;
     try {
       await this.of(round, get);
-      await this.of(round + roundsPerBlock, get);
-      return 2 * roundsPerBlock - ((round - 1) % roundsPerBlock);
+      const next = await this.of(round + roundsPerBlock, get);
+      covered = roundsPerBlock - ((round - 1) % roundsPerBlock);
+      if (this.#newest.has(next)) await this.of(round + 2 * roundsPerBlock, get);
+      return covered + roundsPerBlock;
     } catch (error) {
       if (!EXCUSED.some((code) => hasCode(error, code))) throw error;
-      return 1;
+      if (covered === 0) this.noteNewest(this.hearings.heightOf(round));
+      return Math.max(covered, 1);
     }
   }
 

@@ -129,6 +129,7 @@ export class Streams {
   async #listen(stream: Stream): Promise<never> {
     const { mirror, closed } = stream;
     const get = this.servers.getter(mirror, closed.signal);
+    const noteHead = (sealed: number) => this.seals.noteNewest(sealed);
     // fetch cannot open a connection without a request, so the dial is a request for what the stream will need.
     let question = await this.hearings.testify(mirror, closed.signal, this.#next, NEAR / 2);
     await this.hearings.heard();
@@ -153,7 +154,7 @@ export class Streams {
       this.seals.prepare(from);
       const path = `/v1/stream?from=${from}&count=${events}&rank=${rank}`;
       let soonest = performance.now();
-      const copies = await this.servers.openStream(mirror, path, events, closed.signal);
+      const copies = await this.servers.openStream(mirror, path, events, closed.signal, noteHead);
       this.#tell(stream, { kind: "spoke", mirror });
       this.#archives.delete(mirror);
       for await (const copy of copies) {

@@ -1,5 +1,5 @@
-// An answer covers later calls, but a failure does not: its server may be back, and able to refute a forgery.
-// This file says when a server that has not been heard has had its time. Times are of the listening clock.
+// An answer covers later calls, but a failure or a silence does not: its server may be back, and able to refute
+// a forgery. This file says when a server that has not been heard has had its time. Times are of the listening clock.
 import { PATIENCE, WAIT } from "./hearing.js";
 
 /** The ages of a question at which a server that has failed gets it again, in time for both of a hearing's waits. */
@@ -15,6 +15,10 @@ export class Attempts {
   #againAt: number[];
   #putAt: number;
   #failedAt = -Infinity;
+  /** When a request last went out beside one that hangs. */
+  #doubledAt = -Infinity;
+  /** Calls that have begun by then do not wait for that one. */
+  #standsUntil = -Infinity;
 
   constructor(
     readonly began: number,
@@ -59,5 +63,21 @@ export class Attempts {
     if (this.underWay) return now >= this.deadline(limit, calledAt);
     const stands = limit === WAIT ? STANDS : Math.min(STANDS, this.#failedAt - this.#putAt);
     return this.#failedAt >= Math.min(this.began, since) + limit && this.#failedAt + stands >= since;
+  }
+
+  /**
+   * Doubles a request that has hung for all its time, since it may be lost though its server is back. A call waits for
+   * that unless the server has been asked without a break, or a busy reader would do little but wait. This returns
+   * when to look again, which is never if the call may go on.
+   */
+  outwait(calledAt: number, since: number, now: number, double: () => void): number {
+    if (!this.underWay && this.#failedAt <= this.#putAt + WAIT) return Infinity;
+    let over = Math.max(this.deadline(WAIT, calledAt), this.#doubledAt + WAIT);
+    if (over < since) {
+      this.#standsUntil = now <= over + STANDS ? now + WAIT : over + STANDS;
+      [this.#doubledAt, over] = [now, now + WAIT];
+      double();
+    }
+    return now >= over || calledAt <= this.#standsUntil ? Infinity : over - now;
   }
 }
