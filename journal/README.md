@@ -505,7 +505,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [NO6](bugs/NO6-node-office-cannot-reopen.md) | A Node office could not open a large batch that it had written | fixed | a tester |
 | [OF1](bugs/OF1-accepted-match-called-false.md) | `match compare` called another player's accepted match false | fixed | a tester |
 | [XO1](bugs/XO1-old-batch-plans-refused.md) | A released batch's own plans were refused if their keys had capitals | fixed | a tester |
-| [XO2](bugs/XO2-shortened-file-retired.md) | An office retired a file that was shorter than its batch, and did not join two copies | partly fixed | a tester |
+| [XO2](bugs/XO2-shortened-file-retired.md) | An office retired a file that was shorter than its batch, and did not join two copies | fixed | a tester |
 | [TO2](bugs/TO2-live-copy-misses-a-batch.md) | A copy of a running office lacked a whole batch | fixed | a tester |
 | [TO3](bugs/TO3-damaged-head-is-not-joined.md) | A damaged first line lost tickets, though a backup beside it had that line | fixed | a tester |
 | [TO4](bugs/TO4-restore-frees-the-lock.md) | Unpacking a backup over a running office freed its lock | fixed | a tester |

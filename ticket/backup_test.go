@@ -10,7 +10,6 @@ import (
 
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // needReceipts opens a folder anew, and asks it for results.
@@ -214,18 +213,45 @@ func TestASpareIsMendedWithItsFile(t *testing.T) {
 }
 
 func TestARestoreOverAStoppedOfficeKeepsItsLastSales(t *testing.T) {
-	if known.Bug(t, "XO2", "sales are lost") {
-		return
-	}
+	t.Parallel()
 	c, _, _ := live(t, 1)
 	f := newFolder(t, c)
-	b, backup := savedBatch(c, f.organiser, time.Now())
-	must(b.Add(dice, nil, b.Ticket(0).Code.Closes()))
-	must(0, f.begin(b).save(3))
-	for _, dir := range []string{waitingDir, spareDir} {
-		must(0, os.WriteFile(f.pathOf(dir, b.ID()), backup, 0o600))
+	b, _ := savedBatch(c, f.organiser, time.Now())
+	file, backup := f.begin(b), map[string][]byte{}
+	must(0, file.save(2))
+	for _, path := range must(filepath.Glob(filepath.Join(f.dir, "*", "*"))) {
+		backup[path] = must(os.ReadFile(path))
 	}
-	if drawsIn(f, b) != 4 {
-		t.Error("the last sales are lost")
+	must(b.Add(dice, nil, b.Ticket(0).Code.Closes()))
+	must(0, file.save(3))
+	must(0, f.lock.release())
+	for range 2 { // before the stamp, and after it
+		for path, text := range backup {
+			must(0, os.WriteFile(path, text, 0o600))
+		}
+		if drawsIn(f, b) != 4 {
+			t.Fatal("the last sales are lost")
+		}
+		needReceipts(t, c, f.organiser, f.dir, b.Ticket(0).Code, b.Ticket(3).Code)
+		if left := must(f.waiting()); len(left) > 0 {
+			t.Errorf("%v are not retired", left)
+		}
+	}
+}
+
+func TestAWriteThatFailsAtTheTwinIsTakenBack(t *testing.T) {
+	t.Parallel()
+	c, _, _ := live(t, 1)
+	f := newFolder(t, c)
+	b, _ := savedBatch(c, f.organiser, time.Now())
+	file := f.begin(b)
+	must(0, file.save(2))
+	must(b.Add(dice, nil, b.Ticket(0).Code.Closes()))
+	must(0, os.Mkdir(file.path+".4", 0o700))
+	if file.save(3) == nil {
+		t.Error("a ticket leaves that a restore would destroy")
+	}
+	if saved, isExact := file.end(time.Minute); saved != 3 || !isExact || drawsIn(f, b) != 3 {
+		t.Errorf("the claim has %d draws, and the folder %d", saved, drawsIn(f, b))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -20,10 +21,14 @@ import (
 const fullSize = 256 << 20
 
 // A file saves the draws of an open batch. Its first failed write is its last: the batch ends at what was saved.
+//
+// A restored backup sets back every file whose name it has. So each write also goes to a twin beside the file,
+// which then gets a name that no earlier backup can have. Readers take that for one more copy of the batch.
 type file struct {
 	folder *folder
 	draws  *draw.Batch
 	path   string
+	twin   string // only the write that is under way may change it
 
 	mu      sync.Mutex
 	saved   int           // how many draws are on the disk
@@ -55,7 +60,7 @@ func (f *file) end(wait time.Duration) (saved int, isExact bool) {
 	return f.saved, f.writing == nil && !f.isLong
 }
 
-// mend writes the saved draws again if the file or its spare has been shortened or removed, as by a restore.
+// mend writes the saved draws again if the file, its twin or its spare has been shortened or removed, as by a restore.
 func (f *file) mend() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -63,13 +68,15 @@ func (f *file) mend() {
 		return
 	}
 	defer f.folder.keepSpare(f.draws.ID(), f.path)
-	if info, err := os.Stat(f.path); err == nil && info.Size() >= f.size {
-		return
-	}
-	var whole bytes.Buffer
-	f.draws.First(f.saved).Save(&whole, 0)
-	if err := writeWhole(f.path, whole.Bytes()); err != nil {
-		slog.Warn("a batch's file has been shortened, and cannot be written again", "why", err)
+	for _, path := range []string{f.path, f.twin} {
+		if info, err := os.Stat(path); err == nil && info.Size() >= f.size {
+			continue
+		}
+		var whole bytes.Buffer
+		f.draws.First(f.saved).Save(&whole, 0)
+		if err := writeWhole(path, whole.Bytes()); err != nil {
+			slog.Warn("a batch's file has been shortened, and cannot be written again", "why", err)
+		}
 	}
 }
 
@@ -114,42 +121,64 @@ func (f *file) append(from int, offset int64) (saved int, size int64, _ error) {
 	if err := f.folder.lock.check(); err != nil {
 		return 0, 0, err
 	}
-	flags := os.O_WRONLY
-	if from == 0 {
-		flags |= os.O_CREATE
+	var lines bytes.Buffer
+	saved, _ = f.draws.Save(&lines, from) // a buffer cannot fail
+	for _, path := range []string{f.path, f.twin} {
+		if err := appendAt(path, lines.Bytes(), offset); err != nil {
+			return 0, 0, err
+		}
 	}
-	out, err := os.OpenFile(f.path, flags, 0o600)
-	if err != nil {
+	next := twinOf(f.path, saved)
+	if err := os.Rename(f.twin, next); err != nil {
 		return 0, 0, err
 	}
+	f.twin = next
+	flush := durable.FlushOne
+	if from == 0 {
+		flush = durable.Flush // the folders above may be new too
+	}
+	if err := flush(filepath.Dir(f.path)); err != nil {
+		return 0, 0, err
+	}
+	f.folder.keepSpare(f.draws.ID(), f.path)
+	return saved, offset + int64(lines.Len()), nil
+}
+
+func twinOf(path string, draws int) string { return fmt.Sprintf("%s.%d", path, draws) }
+
+// appendAt adds to a file that has so many bytes.
+func appendAt(path string, text []byte, size int64) error {
+	flags := os.O_WRONLY
+	if size == 0 {
+		flags |= os.O_CREATE
+	}
+	out, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return err
+	}
 	defer out.Close()
-	if end, err := out.Seek(0, io.SeekEnd); end != offset {
-		return 0, 0, &fs.PathError{Op: "write", Path: f.path, Err: cmp.Or(err, errors.New("another program has changed it"))}
+	if end, err := out.Seek(0, io.SeekEnd); end != size {
+		return &fs.PathError{Op: "write", Path: path, Err: cmp.Or(err, errors.New("another program has changed it"))}
 	}
-	saved, err = f.draws.Save(out, from)
-	if err == nil {
-		err = out.Sync()
+	if _, err := out.Write(text); err != nil {
+		return err
 	}
-	if err == nil && from == 0 {
-		err = durable.Flush(filepath.Dir(f.path))
-	}
-	if err == nil {
-		f.folder.keepSpare(f.draws.ID(), f.path)
-	}
-	size, _ = out.Seek(0, io.SeekCurrent)
-	return saved, size, err
+	return out.Sync()
 }
 
 // takeBack removes what a failed write has left, which needs no room on the disk.
-func (f *file) takeBack(size int64) error {
+func (f *file) takeBack(size int64) (failure error) {
 	spare := f.folder.pathOf(spareDir, f.draws.ID()) // which has it too, if the write was only too slow
-	if size == 0 {
-		_ = os.Remove(spare)
-		return os.Remove(f.path)
-	} else if _, err := os.Lstat(spare); err != nil {
-		return shorten(f.path, size)
+	for _, path := range []string{spare, f.twin, f.path} {
+		exists, err := durable.Exists(path)
+		if exists && size == 0 {
+			err = os.Remove(path)
+		} else if exists {
+			err = shorten(path, size)
+		}
+		failure = cmp.Or(failure, err)
 	}
-	return cmp.Or(shorten(f.path, size), shorten(spare, size))
+	return failure
 }
 
 func shorten(path string, size int64) error {

@@ -85,7 +85,8 @@ func idIn(name string) (id beacon.DrawID, ok bool) {
 }
 
 func (f *folder) begin(draws *draw.Batch) *file {
-	return &file{folder: f, draws: draws, path: f.pathOf(waitingDir, draws.ID())}
+	path := f.pathOf(waitingDir, draws.ID())
+	return &file{folder: f, draws: draws, path: path, twin: twinOf(path, 0)}
 }
 
 // keepSpare sees that a batch's spare is as long as the file at path. No sale depends on that.

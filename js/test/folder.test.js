@@ -9,6 +9,7 @@ import { Office } from "tallyglass/office";
 import { Batch } from "../dist/ticket/batch.js";
 import { BatchFile } from "../dist/ticket/file.js";
 import { Folder } from "../dist/ticket/folder.js";
+import { makeTicketPlan } from "../dist/ticket/ticket.js";
 import { vectors } from "./vectors.js";
 
 const all = vectors("tickets");
@@ -113,6 +114,39 @@ test("a spare is mended with its file", async (t) => {
     await file.mend();
     assert.equal(fs.readFileSync(folder.path("spare", batch.claim), "utf8"), batch.lines(0));
   }
+});
+
+test("a restore over a stopped office keeps its last sales", async (t) => {
+  const [folder, backup] = [await newFolder(t), await newFolder(t)];
+  await withOffice(t, folder.dir, async (sell) => {
+    await sell();
+    fs.cpSync(folder.dir, backup.dir, { recursive: true });
+    await sell();
+  });
+  fs.cpSync(backup.dir, folder.dir, { recursive: true });
+  let sales = 0;
+  for (const claim of await folder.unretired()) {
+    const [{ path, batch }] = await folder.read(claim);
+    sales += batch.size;
+    await folder.retire(claim, path);
+  }
+  assert.deepEqual([sales, (await folder.waiting()).size], [2, 0]);
+});
+
+test("a write that fails at the twin is taken back", async (t) => {
+  t.mock.method(console, "warn", () => {});
+  const folder = await newFolder(t);
+  const file = new BatchFile(Batch.start(organiser, chain, +chain.due(1000)), folder);
+  const plan = makeTicketPlan(chain, { method: "integers", count: 1, range: { min: 1, max: 6 } });
+  const sell = () => {
+    file.batch.add(plan, Math.ceil(chain.due(1100) / 1000));
+    return file.save();
+  };
+  await sell();
+  fs.mkdirSync(`${file.path}.2`);
+  await assert.rejects(sell());
+  assert.deepEqual(await file.end(60_000), { saved: 1, isExact: true });
+  assert.equal((await folder.read(file.batch.claim))[0].batch.size, 1);
 });
 
 test("a restore gives a folder no second seller", async (t) => {

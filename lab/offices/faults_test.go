@@ -4,6 +4,7 @@ package offices
 
 import (
 	"bytes"
+	"encoding/hex"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -47,6 +49,7 @@ var faults = []struct {
 	{"full disk", true, fullDisk},
 	{"failed writes", false, failedWrites},
 	{"restored backup", false, restoredBackup},
+	{"backup restored over the folder", false, restoredInPlace},
 	{"damaged files", false, damagedFiles},
 	{"power cuts", true, powerCuts},
 	{"kills", false, kills},
@@ -200,6 +203,33 @@ func restoredBackup(s *shop) {
 	})
 	s.handOver(syscall.SIGKILL, update, func() { s.dir = backup })
 	s.collect(s.sold()[:20])
+}
+
+// restoredInPlace puts an old copy over the folder of an office that was killed while a batch in that copy still sold.
+func restoredInPlace(s *shop) {
+	backup, office := s.TempDir(), s.office.Load().Process
+	await(s.T, "a batch that has grown since its copy", func() bool {
+		must(0, office.Signal(syscall.SIGSTOP))
+		for _, path := range s.files("waiting") {
+			short, _ := os.ReadFile(filepath.Join(backup, "batches/waiting", filepath.Base(path)))
+			whole, _ := os.ReadFile(path)
+			if had := bytes.Count(short, []byte("\n")) - 1; had > 0 && len(short) < len(whole) && s.hasSold(path, had) {
+				return true
+			}
+		}
+		exec.Command("cp", "-rn", s.dir+"/.", backup).Run() // a file may move before the office has stopped
+		must(0, office.Signal(syscall.SIGCONT))
+		return false
+	})
+	s.handOver(syscall.SIGKILL, func() { must(0, exec.Command("cp", "-r", backup+"/.", s.dir).Run()) })
+}
+
+// hasSold reports whether a buyer has the ticket at some position of a batch's file.
+func (s *shop) hasSold(path string, position int) bool {
+	return slices.ContainsFunc(s.sold(), func(sale sale) bool {
+		id := sale.code.ID()
+		return sale.code.Part() == position && strings.Contains(path, hex.EncodeToString(id[4:]))
+	})
 }
 
 // damagedFiles adds what a power cut may leave after the last sync, and a file of which nothing can be read.

@@ -61,15 +61,17 @@ func Create(path string, data []byte, perm fs.FileMode) error {
 	return syncDir(filepath.Dir(path))
 }
 
-// CreateWhole is [Create], but a crash leaves the whole file or none, if the file system has hard links.
+// CreateWhole is [Create], but a crash leaves the whole file or none,
+// if the file system has hard links or can rename a file without replacing another.
 func CreateWhole(path string, data []byte, perm fs.FileMode) error {
 	if err := writeUnnamed(path, data, perm); err == nil {
 		return syncDir(filepath.Dir(path))
 	}
 	temp := filepath.Join(filepath.Dir(path), ".tmp-"+rand.Text())
 	defer os.Remove(temp)
-	if write(temp, bytes.NewReader(data), os.O_EXCL, perm) != nil || os.Link(temp, path) != nil {
-		return Create(path, data, perm) // which fails in the same way, unless only the link was refused
+	err := write(temp, bytes.NewReader(data), os.O_EXCL, perm)
+	if err != nil || (renameNew(temp, path) != nil && os.Link(temp, path) != nil) {
+		return Create(path, data, perm) // which fails in the same way, unless the file system can do neither
 	}
 	return syncDir(filepath.Dir(path))
 }
@@ -106,15 +108,21 @@ func MkdirAll(path string) error {
 func Flush(path string) error {
 	path, err := filepath.Abs(path)
 	for below := ""; err == nil && path != below; below, path = path, filepath.Dir(path) {
-		err = flushOne(path)
-		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-			err = nil
-		}
+		err = FlushOne(path)
 	}
 	return err
 }
 
-func flushOne(path string) error {
+// FlushOne is [Flush] without the folders above.
+func FlushOne(path string) error {
+	err := syncIfSound(path)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
+func syncIfSound(path string) error {
 	info, err := os.Stat(path)
 	if err != nil || (!info.IsDir() && !info.Mode().IsRegular()) { // opening a pipe would wait for a writer
 		return UnlessDamage(err)

@@ -1,5 +1,5 @@
 // Saving the draws of an open batch.
-import { constants, lstat, open, rm, truncate } from "node:fs/promises";
+import { constants, lstat, open, rename, rm, truncate } from "node:fs/promises";
 import { utf8 } from "../bytes.js";
 import { orAbort } from "../client/http.js";
 import type { Batch } from "./batch.js";
@@ -13,6 +13,7 @@ export async function sync(path: string): Promise<void> {
   await file.sync().finally(() => file.close());
 }
 
+const syncName = (path: string) => sync(path.slice(0, path.lastIndexOf("/")));
 const sizeOf = async (path: string) => (await lstat(path).catch(() => ({ size: 0 }))).size;
 
 /** Adds to a file that has so many bytes. */
@@ -27,7 +28,6 @@ async function append(path: string, bytes: Uint8Array, at: number): Promise<void
   } finally {
     await file.close();
   }
-  if (at === 0) await sync(path.slice(0, path.lastIndexOf("/")));
 }
 
 /** Adds to a copy the bytes that its original has beyond it. */
@@ -37,6 +37,7 @@ export async function extend(path: string, original: string): Promise<void> {
   const [rest, file] = [new Uint8Array(whole - size), await open(original, "r")];
   const { bytesRead } = await file.read(rest, 0, rest.length, size).finally(() => file.close());
   await append(path, rest.subarray(0, bytesRead), size);
+  if (size === 0) await syncName(path);
 }
 
 async function shorten(path: string, size: number): Promise<void> {
@@ -48,7 +49,12 @@ async function shorten(path: string, size: number): Promise<void> {
 /** It ends a batch of long plans early. An office in either language must be able to hold all of it in memory. */
 const FULL_SIZE = 256 << 20;
 
-/** Its first failed write is its last: the batch ends at what was saved. */
+/**
+ * Its first failed write is its last: the batch ends at what was saved.
+ *
+ * A restored backup sets back every file whose name it has. So each write also goes to a twin beside the file, which
+ * then gets a name that no earlier backup can have. Readers take that for one more copy of the batch.
+ */
 export class BatchFile {
   /** How many draws are on the disk, and in how many bytes. */
   #saved = 0;
@@ -57,11 +63,14 @@ export class BatchFile {
   #failure?: unknown;
   /** Whether the disk may hold more than was saved. */
   #isLong = false;
+  #twin: string;
 
   constructor(
     readonly batch: Batch,
     readonly folder: Folder,
-  ) {}
+  ) {
+    this.#twin = `${this.path}.0`;
+  }
 
   get path(): string {
     return this.folder.path("waiting", this.batch.claim);
@@ -87,44 +96,51 @@ export class BatchFile {
     return { saved: this.#saved, isExact: !this.#failure || (!this.#writing && !this.#isLong) };
   }
 
-  /** Writes the saved draws again if the file or its spare has been shortened or removed, as by a restore. */
+  /** Writes the saved draws again if the file, its twin or its spare has been shortened or removed, as by a restore. */
   async mend(): Promise<void> {
     if (this.#writing) return;
-    const size = await sizeOf(this.path);
-    if (size >= this.#size) return this.folder.keepSpare(this.batch.claim, this.path);
-    try {
-      await this.folder.make();
-      await this.#append(utf8(this.batch.first(this.#saved).lines(0)).subarray(size), size);
-    } catch (error) {
-      console.warn(`a batch's file has been shortened, and cannot be written again: ${(error as Error).message}`);
+    for (const path of [this.path, this.#twin]) {
+      const size = await sizeOf(path);
+      if (size >= this.#size) continue;
+      try {
+        await this.folder.make();
+        await append(path, utf8(this.batch.first(this.#saved).lines(0)).subarray(size), size);
+        await syncName(path);
+      } catch (error) {
+        console.warn(`a batch's file has been shortened, and cannot be written again: ${(error as Error).message}`);
+      }
     }
+    await this.folder.keepSpare(this.batch.claim, this.path);
   }
 
   async #write(): Promise<void> {
     const [count, bytes] = [this.batch.size, utf8(this.batch.lines(this.#saved))];
     try {
       await this.folder.hold?.check();
-      await this.#append(bytes, this.#size);
+      await this.#append(bytes, count);
     } catch (error) {
       this.#failure ??= error;
     }
-    if (this.#failure) await this.#takeBack().catch(() => (this.#isLong = true));
+    if (this.#failure) await this.#takeBack();
     else [this.#saved, this.#size] = [count, this.#size + bytes.length];
   }
 
-  async #append(bytes: Uint8Array, at: number): Promise<void> {
-    await append(this.path, bytes, at);
+  async #append(bytes: Uint8Array, count: number): Promise<void> {
+    for (const path of [this.path, this.#twin]) await append(path, bytes, this.#size);
+    const next = `${this.path}.${count}`;
+    await rename(this.#twin, next);
+    this.#twin = next;
+    await syncName(next);
     await this.folder.keepSpare(this.batch.claim, this.path);
   }
 
   /** Removes what a failed write has left, which needs no room on the disk. */
   async #takeBack(): Promise<void> {
     const spare = this.folder.path("spare", this.batch.claim); // which has it too, if the write was only too slow
-    if (this.#size === 0) {
-      await rm(spare, { force: true });
-      return rm(this.path);
+    for (const path of [spare, this.#twin, this.path]) {
+      await (this.#size === 0 ? rm(path) : shorten(path, this.#size)).catch(({ code }) => {
+        this.#isLong ||= code !== "ENOENT" && code !== "ENOTDIR";
+      });
     }
-    await shorten(this.path, this.#size);
-    if ((await sizeOf(spare)) > this.#size) await shorten(spare, this.#size);
   }
 }

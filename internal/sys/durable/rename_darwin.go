@@ -1,0 +1,5 @@
+package durable
+
+import "golang.org/x/sys/unix"
+
+func renameNew(from, to string) error { return unix.RenamexNp(from, to, unix.RENAME_EXCL) }
