@@ -39,6 +39,21 @@ func filesWithNodeKeys(dir string) (names []string) {
 	return names
 }
 
+func TestAKeyGetsItsNameOnlyWhenItIsWholeThoughThereAreNoLinks(t *testing.T) {
+	t.Parallel()
+	if out, err := runIn(".", "strace -o /dev/null true"); err != nil {
+		t.Skipf("it needs strace: %v %s", err, out)
+	}
+	dir := t.TempDir()
+	calls := mustRunIn(t, dir, "strace -f -e trace=linkat,openat -e inject=linkat:error=EPERM tallyglass draw key")
+	if strings.Contains(calls, `"organiser.key", O_WRONLY`) {
+		t.Error("the key had its name before its bytes")
+	}
+	if left, _ := os.ReadDir(dir); len(left) != 1 || left[0].Name() != "organiser.key" {
+		t.Errorf("it left %v", left)
+	}
+}
+
 func TestCommandsThatAreCutShortHideNoKeysAndCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	if out, err := runIn(".", "strace -o /dev/null true"); err != nil {
