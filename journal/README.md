@@ -429,7 +429,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [OT3](bugs/OT3-going-back-in-the-first-vote.md) | Going back during the first vote after an upgrade stopped agreement | fixed | a tester |
 | [OT4](bugs/OT4-steps-break-the-old-release.md) | After the upgrade's first steps, the old release no longer started | fixed | a tester |
 | [OT6](bugs/OT6-health-of-another-chain.md) | `health` and `status` passed another chain's server | fixed | a tester |
-| [OT7](bugs/OT7-restore-of-another-backup.md) | `keys restore` took the other chain's backup | fixed in part | a tester |
+| [OT7](bugs/OT7-restore-of-another-backup.md) | `keys restore` took the other chain's backup | fixed | a tester |
 | [OT10](bugs/OT10-setup-leaves-the-old-port.md) | On older settings, a new address left the port as it was | fixed | a tester |
 | [OT11](bugs/OT11-genesis-under-a-umask.md) | Under a strict umask, the member could not read its genesis | fixed | a tester |
 | [KB31](bugs/KB31-dropped-protocol.md) | A release that has dropped the protocol in force would start | not a bug | a review |

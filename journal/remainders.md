@@ -30,5 +30,4 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 
 These have a cause of their own, and no test at all:
 
-- `keys destroy` does not notice [a compressed or encrypted key](bugs/UD8-destroy-shreds-other-keys.md) that somebody has put inside an archived key folder.
 - A second resume that is stopped just as its member is killed can [outlive its cancelling](bugs/UK5-resume-outlives-its-cancelling.md).

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
+	"tallyglass.example/tallyglass/internal/ops/audit"
 	"tallyglass.example/tallyglass/internal/ops/backup"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/doctor"
@@ -40,6 +41,19 @@ One of them must hold the present keys.`,
 		Args: cobra.MinimumNArgs(1),
 	})
 	destroy.Flags().String("new-backup", "", "a new `FILE` for the keys that the member still has")
+	restore := onKeys(restoreKeys, &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Bring back lost or damaged node keys from a backup",
+		Long: `Check a backup, and put back the keys that are missing or damaged. First make sure that they
+run on no other machine. It never overwrites sound keys, and never brings back a signing record.
+It gives up one that it finds without its keys, unless the member is running.
+
+To fetch lost history, use "tallyglass restore".`,
+		Args: oneFile("backup"),
+	})
+	// It restores a newcomer's keys from a backup that names no chain. It is off because another chain's keys look
+	// the same, and would stand in the way of the right ones. See journal/bugs/OT7-restore-of-another-backup.md.
+	restore.Flags().Bool("force", false, "take a backup that names no chain, though its keys have had no seat")
 	cmd.AddCommand(destroy, onKeys(backUp, &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save the node keys in a new file, and read it back",
@@ -50,16 +64,7 @@ record. It is not encrypted, so put it on an encrypted disk, and take that offli
 		Use:   "check FILE",
 		Short: "Check that a backup is sound, and holds all the member's keys",
 		Args:  oneFile("backup"),
-	}), onKeys(restoreKeys, &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Bring back lost or damaged node keys from a backup",
-		Long: `Check a backup, and put back the keys that are missing or damaged. First make sure that they
-run on no other machine. It never overwrites sound keys, and never brings back a signing record.
-It gives up one that it finds without its keys, unless the member is running.
-
-To fetch lost history, use "tallyglass restore".`,
-		Args: oneFile("backup"),
-	}))
+	}), restore)
 	return cmd
 }
 
@@ -139,12 +144,9 @@ func restoreKeys(cmd *cobra.Command, member *memberFlags, args []string) (keysRe
 	if err != nil && owner.Chain == nil { // the genesis is enough, and the lineage may be as damaged as the keys
 		return keysResult{}, err
 	}
-	seeds, isSure, err := owner.ReadOwn(args[0])
+	seeds, err := readOwnBackup(cmd, member, owner, args[0])
 	if err != nil {
 		return keysResult{}, invalid{err}
-	} else if !isSure && owner.Chain != nil {
-		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s names no chain, and its keys have no seat that this machine knows of; "+
-			"if the member goes on waiting for a seat, move them away and restore another backup\n", args[0])
 	}
 	err = host.AsOwnerOf(member.keys, func() (err error) {
 		seeds, err = backup.Restore(seeds, member.keys)
@@ -152,6 +154,26 @@ func restoreKeys(cmd *cobra.Command, member *memberFlags, args []string) (keysRe
 	})
 	next := member.keys + " holds all the keys of the backup. No signing record was brought back."
 	return keysResult{"restored", seeds.Paths(), next}, err
+}
+
+// readOwnBackup asks the member's mirrors for the handovers that a new machine lacks, if only those can show the chain.
+func readOwnBackup(cmd *cobra.Command, member *memberFlags, owner backup.Member, file string) (backup.Seeds, error) {
+	seeds, err := owner.ReadOwn(file)
+	if !errors.Is(err, backup.ErrNoSeat) {
+		return seeds, err
+	} else if isForced, _ := cmd.Flags().GetBool("force"); isForced {
+		return seeds, nil
+	}
+	mirrors, failure := serversFlag("restore-from", member.restoreFrom)
+	if failure == nil {
+		failure = audit.NewRemote(owner.Chain, mirrors...).Lineage(cmd.Context())
+	}
+	seeds, err = owner.ReadOwn(file)
+	if err != nil {
+		return nil, errors.Join(failure, fmt.Errorf("%w; check the file's name and --config, and that a restore-from "+
+			"mirror answers; if you are sure of the file, as when the member has yet to join, add --force", err))
+	}
+	return seeds, nil
 }
 
 func destroyBackups(cmd *cobra.Command, member *memberFlags, old []string) (r keysResult, err error) {

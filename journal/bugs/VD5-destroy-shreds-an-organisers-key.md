@@ -8,4 +8,4 @@
 
 **Fix.** An archive is refused if it has any file but those that a member writes in its key folder.
 
-**Cost.** One with an operator's notes must be sorted out by hand too. All in `pending/` and `requests/` counts as the member's, unless it holds a node's or an operator's key.
+**Cost.** One with an operator's notes must be sorted out by hand too.

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
@@ -48,9 +49,13 @@ func pathOf(folder string) string { return path.Join("keys", folder, "secret.key
 var (
 	seedPath = regexp.MustCompile(`(?s)^(.*/)?keys/(renewed/[^/]+/)?secret\.key$`)
 	// memberFile matches what else a member writes in its key folder, with any copy.
-	memberFile = regexp.MustCompile(`(^|/)keys/((pending|requests)/.+|(renewed/[^/]+/|\.[^/]+/)?` +
-		`(public\.json|signing\.record|genesis\.verified|addresses|witnessed|handing-on|unfinished-card|` +
-		`resumed-at-|\.tmp-)[^/]*)$`)
+	memberFile = regexp.MustCompile(`(^|/)keys/(pending/(protocol|heights/(commit|\d+/log)|blocks/` +
+		`(tip|lineage|contradicted|unconfirmed|(seals|openings|commitments|shares|claims)((\.spare)?/\d+)?))|` +
+		`(renewed/[^/]+/|\.[^/]+/)?(public\.json|signing\.record|genesis\.verified|addresses|witnessed|handing-on|` +
+		`unfinished-card|resumed-at-\d+|\.tmp-\w+))(\.(\d+|tmp|spare|index|redo|newest|given-up|unreadable(-\d+)?))*$`)
+	// heightFile matches the place of a member's work on a height, which ends in a checksum.
+	heightFile  = regexp.MustCompile(`(^|/)keys/pending/heights/\d+/[^/]+$`)
+	requestFile = regexp.MustCompile(`(^|/)keys/requests/[^/]+$`)
 	// halfMade matches the keys that a killed renewal has left, which can never get a seat.
 	halfMade = regexp.MustCompile(`(^|/)keys/\.[^/]+/secret\.key$`)
 )
@@ -132,7 +137,12 @@ func read(file string) (contents, error) {
 
 func isStray(name string, file io.Reader) bool {
 	content, _ := io.ReadAll(file) // one that is cut short ends the archive too
-	return !halfMade.MatchString(name) && (!memberFile.MatchString(name) || keyfolder.HasSecret(content))
+	_, unsummed := durable.StripChecksum(content)
+	_, noRenewal := spec.ParseRenewal(content)
+	_, noMotion := spec.ParseMotion(content)
+	isMembers := memberFile.MatchString(name) || (heightFile.MatchString(name) && unsummed == nil) ||
+		(requestFile.MatchString(name) && (noRenewal == nil || noMotion == nil))
+	return !halfMade.MatchString(name) && (!isMembers || keyfolder.HasSecret(content))
 }
 
 // Write saves all the keys of a key folder in a new file, and reads that back.
@@ -167,8 +177,8 @@ func (m Member) Write(file string) (Seeds, error) {
 // Check fails unless a backup is sound, and holds all the keys that the member has or is about to need.
 // It returns the backup's.
 func (m Member) Check(file string) (Seeds, error) {
-	saved, _, err := m.ReadOwn(file)
-	if err != nil {
+	saved, err := m.ReadOwn(file)
+	if err != nil && !errors.Is(err, ErrNoSeat) { // the member's own keys settle that
 		return nil, err
 	}
 	held, err := Held(m.Dir)

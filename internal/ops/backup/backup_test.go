@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/gofrs/flock"
@@ -166,6 +167,29 @@ func FuzzABackupLeadsNowhereButIntoTheKeyFolder(f *testing.F) {
 	})
 }
 
+func TestAPackedKeyAmongAMembersFilesIsNotDestroyed(t *testing.T) {
+	n := renewed()
+	for _, name := range []string{
+		"requests/operator.key.gz", "pending/operator", "pending/blocks/seals/key.gpg", "pending/heights/7/operator",
+		"public.json-and-key.gz", "renewed/1/addresses.age",
+	} {
+		lay(t, n, "cp -r disk keys; f=keys/"+name+"; mkdir -p ${f%/*}; gzip <other/secret.key >$f; tar -cf old.tar keys")
+		if err := memberOf(n).Destroy([]string{"old.tar"}, "new.tar"); !exists("old.tar") || !strings.Contains(err.Error(), name) {
+			t.Errorf("with a key in %s, destroying gave %v", name, err)
+		}
+	}
+}
+
+func TestAllThatAReleasedMemberWroteIsKnownAsItsOwn(t *testing.T) {
+	released := chaintest.Must(filepath.Abs("../../../cmd/tallyglass/testdata/released/format-3.tar.gz"))
+	t.Chdir(t.TempDir())
+	shell(t, "mkdir all; tar -xzf '"+released+"' -C all; r=$(find all -name requests); mv ${r%/*} keys; "+
+		"test -d keys/pending/heights; tar -cf old.tar keys")
+	if strays := chaintest.Must(read("old.tar")).strays; !slices.Equal(strays, []string{"keys/operator.key"}) {
+		t.Errorf("the strays are %v", strays)
+	}
+}
+
 func TestAnArchiveOfTwoKeyFoldersIsNotTakenForOne(t *testing.T) {
 	n := renewed()
 	const hasRenewed = "mkdir -p b/keys/renewed/1; mv b/keys/secret.key b/keys/renewed/1; "
@@ -185,7 +209,7 @@ func TestAnArchiveOfTwoKeyFoldersIsNotTakenForOne(t *testing.T) {
 		"cp keys/secret.key b/keys; tar -cf old.tar b keys":           {true, true},
 	} {
 		lay(t, n, "cp -r disk keys; mkdir b; cp -r other b/keys; "+story)
-		if _, _, err := memberOf(n).ReadOwn("old.tar"); (err == nil) != want.isRead {
+		if _, err := memberOf(n).ReadOwn("old.tar"); (err == nil) != want.isRead {
 			t.Errorf("after %q, reading gave %v", story, err)
 		}
 		err := memberOf(n).Destroy([]string{"old.tar"}, "new.tar")

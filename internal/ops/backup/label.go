@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
@@ -29,19 +30,21 @@ func (m Member) label(seeds Seeds) string {
 	return chainLabel(card.Chain)
 }
 
-// ReadOwn is [Read], but refuses the backup of another chain. It reports whether it is sure of the chain.
-// It cannot be if the backup has no label, and its keys got their seat by a handover that this machine lacks.
-func (m Member) ReadOwn(file string) (seeds Seeds, isSure bool, err error) {
+// ErrNoSeat reports a backup that may be another chain's. It may also be a newcomer's, or have got its seat
+// by a handover that the member's chain lacks.
+var ErrNoSeat = errors.New("it names no chain, and its keys are not known to have had a seat on this one")
+
+// ReadOwn is [Read], but refuses a backup unless it is sure to be of the member's chain, if that has begun.
+// With [ErrNoSeat], it returns the keys too.
+func (m Member) ReadOwn(file string) (Seeds, error) {
 	saved, err := read(file)
 	seeds, label := saved.seeds, saved.label
 	switch {
-	case err != nil || m.Chain == nil:
-		return seeds, false, err
-	case m.hasSeated(seeds) || label == chainLabel(m.Chain.Hash()):
-		return seeds, true, nil
+	case err != nil || m.Chain == nil || m.hasSeated(seeds) || label == chainLabel(m.Chain.Hash()):
+		return seeds, err
 	case label != "":
-		return nil, false, fmt.Errorf("%s holds another chain's keys, made for %+q, and this member's chain is %v; "+
+		return nil, fmt.Errorf("%s holds another chain's keys, made for %+q, and this member's chain is %v; "+
 			"check the file's name and --config", file, label, m.Chain.Hash())
 	}
-	return seeds, false, nil
+	return seeds, fmt.Errorf("%s: %w", file, ErrNoSeat)
 }

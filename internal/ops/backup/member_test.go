@@ -1,13 +1,13 @@
 package backup
 
 import (
+	"errors"
 	"os"
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // planned lays out a member that has handed in a renewal for the term of rounds 21 to 40, and has then
@@ -84,28 +84,24 @@ func TestABackupOfAnotherChainIsRefused(t *testing.T) {
 		t.Chdir(t.TempDir())
 		chaintest.Must(keyfolder.Holder{Chain: chain, Name: "ann", Address: "ann.example:1"}.Keygen("made"))
 		chaintest.Must(Member{Dir: "made"}.Write("keys.tar"))
-		if _, isSure, err := memberOf(n).ReadOwn("keys.tar"); (err == nil) != isOwn || isSure != isOwn {
+		if _, err := memberOf(n).ReadOwn("keys.tar"); (err == nil) != isOwn || errors.Is(err, ErrNoSeat) {
 			t.Errorf("keys for chain %v: %v", chain, err)
 		}
 	}
 	lay(t, n, "cp -r disk keys; tar -cf unlabelled.tar keys")
 	chaintest.Must(memberOf(n).Write("renewed.tar"))
 	fresh := Member{Dir: "new", Chain: n.AtGenesis()}
-	for file, want := range map[string]bool{"renewed.tar": true, "unlabelled.tar": false} {
-		if _, isSure, err := fresh.ReadOwn(file); err != nil || isSure != want {
-			t.Errorf("%s, on a machine that has only the genesis: %v, %v", file, isSure, err)
+	for file, want := range map[string]error{"renewed.tar": nil, "unlabelled.tar": ErrNoSeat} {
+		if seeds, err := fresh.ReadOwn(file); len(seeds) != 1 || !errors.Is(err, want) {
+			t.Errorf("%s, on a machine that has only the genesis: %v", file, err)
 		}
 	}
 }
 
-// With only the genesis, its keys look just like those of a newcomer, which must be restored.
 func TestAnUnlabelledBackupOfAnotherChainIsRefused(t *testing.T) {
-	if known.Bug(t, "OT7", `another chain's keys would be restored`) {
-		return
-	}
 	n := renewed()
 	lay(t, n, "cp -r other keys; tar -cf other.tar keys")
-	if _, _, err := memberOf(n).ReadOwn("other.tar"); err == nil {
+	if _, err := memberOf(n).ReadOwn("other.tar"); err == nil {
 		t.Error("another chain's keys would be restored")
 	}
 }
@@ -118,7 +114,9 @@ func TestABackupIsNotLabelledWithAChainOnWhichItsKeysHaveNoSeat(t *testing.T) {
 	shell(t, "mkdir -p later/renewed; mv keys later/renewed/disk; mv later keys")
 	chaintest.Must(memberOf(chaintest.New(99, 4, spec.Params{})).Write("renewed.tar"))
 	for _, file := range []string{"keys.tar", "renewed.tar"} {
-		if _, _, err := (Member{Dir: "new", Chain: n.AtGenesis()}).ReadOwn(file); err != nil {
+		if _, err := (Member{Dir: "new", Chain: n.AtGenesis()}).ReadOwn(file); !errors.Is(err, ErrNoSeat) {
+			t.Errorf("%s names a chain: %v", file, err)
+		} else if _, err := (Member{Dir: "new", Chain: n.Chain}).ReadOwn(file); err != nil {
 			t.Error(err)
 		}
 	}
