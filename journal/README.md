@@ -681,6 +681,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [VD4](bugs/VD4-quick-stale-mirror-ends-the-survey.md) | A quick mirror that was behind hid a slow clock | partly fixed | a tester |
 | [VD5](bugs/VD5-destroy-shreds-an-organisers-key.md) | `keys destroy` shredded an organiser's key in an archived key folder | fixed | a tester |
 | [VD6](bugs/VD6-respelt-code-passes.md) | A forged receipt with its code in lower case passed beside the true one | fixed | a tester |
+| [ZD1](bugs/ZD1-announced-draw-bound-early.md) | An announced draw was bound while its sales were open | fixed | a review |
 | [XL1b](bugs/XL1b-old-claim-changes-its-verdict.md) | With only an ID, an earlier draw's stripped workbook turned amber | fixed | a review |
 | [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
 | [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |

@@ -68,7 +68,7 @@ registers it. With none, it refuses a list in doubt, and names the flags that an
 	}
 	f.addFlags(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&f.announced, "draw", "", "refuse to go on unless the plan has this `ID`, as \"draw id\" printed it")
+	flags.StringVar(&f.announced, "draw", "", "go on only if the plan has this `ID` from \"draw id\", and has closed")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "show the plan and how the list was read, and register nothing")
 	// Asking nothing lets a script run from a terminal, a gain that has no figure. It is off because a misreading is
 	// final once the plan is registered. Turn it on after --dry-run has shown the reading. See

@@ -161,8 +161,9 @@ func (f *commitFlags) register(
 		return err
 	}
 	again := bytes.Equal(written, plan.JSON())
-	if !again && !f.dryRun && f.given("draw") && f.given("bets") && plan.ID().Closes().After(now) {
-		return fmt.Errorf("its sales are open until %s, and only the first file of bets counts; register it then",
+	if !again && !f.dryRun && f.given("draw") && plan.ID().Closes().After(now) {
+		return fmt.Errorf("its sales are open until %s, and only the first plan counts, with or without a list; "+
+			"register it then, or leave out --draw if nobody else may enter",
 			plan.ID().Closes().Format(beacon.TimeLayout))
 	} else if again {
 		fmt.Fprintf(stderr, "%s holds this plan already. For a new draw, choose another --out.\n\n", f.out)
