@@ -682,6 +682,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [VD5](bugs/VD5-destroy-shreds-an-organisers-key.md) | `keys destroy` shredded an organiser's key in an archived key folder | fixed | a tester |
 | [VD6](bugs/VD6-respelt-code-passes.md) | A forged receipt with its code in lower case passed beside the true one | fixed | a tester |
 | [ZD1](bugs/ZD1-announced-draw-bound-early.md) | An announced draw was bound while its sales were open | fixed | a review |
+| [ZO1](bugs/ZO1-large-list-ignores-flags.md) | A list too large to import was bound against its flags | fixed | a tester |
 | [XL1b](bugs/XL1b-old-claim-changes-its-verdict.md) | With only an ID, an earlier draw's stripped workbook turned amber | fixed | a review |
 | [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
 | [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |

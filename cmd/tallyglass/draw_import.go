@@ -283,8 +283,11 @@ func (f *commitFlags) acceptList(ctx context.Context, stderr io.Writer) (list *d
 	read := readAhead(source)
 	r, err := f.list.imported(source, f.rules, terminal, isFinal)
 	if errors.Is(err, importer.ErrTooLarge) && f.given("format") {
-		answers, _ := f.list.answered() // the import has checked them
-		return readList(io.MultiReader(bytes.NewReader(source.Data), file), f.list.path, asItIs(answers))
+		list, err = f.list.readLarge(io.MultiReader(bytes.NewReader(source.Data), file))
+		if err == nil && isFinal {
+			err = terminal.confirmLarge(list)
+		}
+		return list, err
 	} else if errors.Is(err, importer.ErrTooLarge) {
 		return nil, fmt.Errorf("%w; if it is a plain list already, give --format to bind it with no search for slips", err)
 	} else if err != nil {
