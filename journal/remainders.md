@@ -15,7 +15,7 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | KB28 | Nothing refuses going back to `a16f3d4` after a notice. | [C36](contradictions.md) |
 | KB3 | A mirror with a slow clock follows liars. | [KB5](bugs/KB5-slow-clock-denies-rounds.md) |
 | LM1 | A keno's column of stakes has no title, and is taken for marked numbers. | [UD4](bugs/UD4-keno-counts-other-columns.md) |
-| XL1 | A conditional format or a picture disguises a cell, or a plan binds no workbook. | [XL1](bugs/XL1-formats-fool-the-checker.md) |
+| XL1 | A font, an indent or a table's style disguises a cell, or a plan binds no workbook. | [XL1](bugs/XL1-formats-fool-the-checker.md) |
 | TG2 | A copy comes from a mirror that still serves the replaced seal. | [TG2](bugs/TG2-client-keeps-a-replaced-seal.md) |
 | KB21 | 500 clients on each core were 16.6 s late after a halt. | [R12](bugs/R12-crowd-collapses.md), and [a run](results/promises.md) |
 | CO3 | In a beacon that has shrunk, a member that loses its keys' disk needs the first committee's count of witnesses. | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) |

@@ -107,7 +107,7 @@ func (r *reading) candidatesIn(c *columns) []candidate {
 		below = slices.DeleteFunc(slices.Clone(below), isFiller)
 	}
 	odd, sums := c.oddRows(below), <-searched
-	for _, w := range r.looks.setOff(below, slices.Concat(c.names, c.amounts)) {
+	for _, w := range r.looks.setOff(below, slices.Concat(c.names, c.amounts), r.former) {
 		odd[w.number] = true
 	}
 	labels := map[int]bool{}

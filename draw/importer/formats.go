@@ -5,6 +5,7 @@ package importer
 import (
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,7 +19,8 @@ type style struct {
 	zeros  int
 	// A format such as ;;; or #,##0, does not show a number, or a text, as it is read.
 	masksNumber, masksText bool
-	unit                   string // the letters that it adds to a number
+	unit                   string  // the letters that it adds to a number
+	coats                  []paint // the colours that it names
 }
 
 const maxFormat = 255
@@ -47,6 +49,7 @@ func styleOf(format string) style {
 	}
 	s := styleOfNumbers(sections[0])
 	s.masksNumber, s.masksText = format != "" && masksNumber(sections, s), masksText(sections)
+	s.coats = coatsIn(slices.Concat(sections...))
 	if s.look != date {
 		s.unit = unitIn(sections[0])
 	}

@@ -29,9 +29,6 @@ func TestAPlanDoesNotConfirmAGuessAtAPrivateColumn(t *testing.T) {
 }
 
 func TestARowInWhiteIsNotDrawnUnasked(t *testing.T) {
-	if known.Bug(t, "XL1", "drawn unasked") {
-		return
-	}
 	if r := must(Import(Source{"a.xlsx", []byte(withWhiteRow())}, Answers{}, draw.Rules{})); r.File() != nil {
 		t.Error("a row that nobody can see is drawn unasked")
 	}

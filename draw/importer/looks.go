@@ -12,19 +12,25 @@ const (
 	date
 	masked // its format does not show its value
 	unread // a formula with no stored value
+	italic
+	large // in letters a quarter larger than the workbook's first font
 )
 
 // looks are by a cell's row from 1, and its column from 0.
 type looks map[[2]int]look
 
 // setOff finds the rows whose cell in one of these columns looks as fewer than half do.
-func (l looks) setOff(rows []row, columns []int) (found []row) {
+func (l looks) setOff(rows []row, columns []int, isFormer bool) (found []row) {
 	if len(l) == 0 {
 		return nil
 	}
+	marks := []look{bold, merged, computed, date}
+	if !isFormer {
+		marks = append(marks, italic, large)
+	}
 	for _, column := range columns {
 		marked := filter(rows, func(w row) bool { return l[[2]int{w.number, column}] != 0 })
-		for _, mark := range []look{bold, merged, computed, date} {
+		for _, mark := range marks {
 			if few := filter(marked, func(w row) bool { return l.has(w, column, mark) }); 2*len(few) < len(rows) {
 				found = append(found, few...)
 			}

@@ -131,13 +131,17 @@ type tab struct {
 // A book is what a workbook's sheets share.
 type book struct {
 	parts
-	tabs         []tab
-	texts        []string // tidy
-	styles       []style
-	from1904     bool // its dates count from that year
-	uncalculated bool // its writer left the formulas to whoever opens it
-	isLenient    bool // a shared text that is missing is empty, as by the former rules
-	cells, bytes int  // of the sheets so far
+	palette
+	tabs                []tab
+	texts               []string        // tidy
+	runs                map[int][]paint // the coats of some texts
+	styles              []style
+	paints              []*paint // one for each style
+	conditional         []paint
+	from1904            bool // its dates count from that year
+	uncalculated        bool // its writer left the formulas to whoever opens it
+	isLenient           bool // a shared text that is missing is empty, as by the former rules
+	cells, bytes, steps int  // of the sheets so far
 }
 
 func openBook(data []byte) (*book, error) {
@@ -151,7 +155,7 @@ func openBook(data []byte) (*book, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &book{parts: all}
+	b := &book{parts: all, runs: map[int][]paint{}}
 	err = all.walk(main, func(e element) error {
 		switch to := byID[e.get("id")]; {
 		case e.name == "workbookPr" && e.is("date1904"):
@@ -163,6 +167,7 @@ func openBook(data []byte) (*book, error) {
 		}
 		return nil
 	})
+	b.readTheme(cmp.Or(byKind["theme"], "xl/theme/theme1.xml"))
 	return b, cmp.Or(err, b.readTexts(cmp.Or(byKind["sharedStrings"], "xl/sharedstrings.xml")),
 		b.readStyles(cmp.Or(byKind["styles"], "xl/styles.xml")))
 }
@@ -192,9 +197,14 @@ func (b *book) readTexts(part string) error {
 		return nil
 	}
 	var text []byte
+	var run painter
 	return b.walk(part, func(e element) error {
+		run.take(e)
 		if e.isText() {
 			text = append(text, e.text...)
+			if coats := run.withRun(b.runs[len(b.texts)], e.text); coats != nil {
+				b.runs[len(b.texts)] = coats
+			}
 		} else if e.name == "si" {
 			b.texts, text = append(b.texts, Tidy(unescaped(string(text)))), text[:0]
 		}
@@ -214,17 +224,34 @@ func (b *book) readStyles(part string) error {
 	}
 	var fonts []look
 	var font look
+	var usualSize int64
+	var inks, grounds []paint
+	var next painter
 	formats := map[string]style{}
+	defer b.judgePaints() // the palette comes last
 	return b.walk(part, func(e element) error {
+		next.take(e)
 		switch e.parent + " " + e.name {
 		case "numFmts numFmt":
 			formats[e.get("numFmtId")] = styleOf(e.get("formatCode"))
-		case "font b":
-			if e.get("val") == "" || e.is("val") {
-				font = bold
+		case "font b", "font i":
+			if e.isOn() {
+				font |= map[string]look{"b": bold, "i": italic}[e.name]
+			}
+		case "font sz":
+			if size := measure(e.get("val"), 10); len(fonts) == 0 {
+				usualSize = size
+			} else if usualSize > 0 && 4*size >= 5*usualSize {
+				font |= large
 			}
 		case "fonts font":
-			fonts, font = append(fonts, font), 0
+			fonts, font, inks = append(fonts, font), 0, append(inks, next.end(false))
+		case "fills fill":
+			grounds = append(grounds, next.end(false))
+		case "dxfs dxf":
+			b.conditional = append(b.conditional, next.end(true))
+		case "indexedColors rgbColor":
+			b.indexed = append(b.indexed, e.get("rgb"))
 		case "cellXfs xf":
 			s, isOwn := formats[e.get("numFmtId")]
 			if !isOwn && builtInDate.MatchString(e.get("numFmtId")) {
@@ -234,13 +261,21 @@ func (b *book) readStyles(part string) error {
 			}
 			weight, _ := itemAt(fonts, e.get("fontId"))
 			s.look |= weight
-			b.styles = append(b.styles, s)
+			ink, _ := itemAt(inks, cmp.Or(e.get("fontId"), "0"))
+			fill, _ := itemAt(grounds, e.get("fillId"))
+			b.styles, b.paints = append(b.styles, s), append(b.paints, &paint{ink.ink, fill.ground, ink.hides || fill.hides})
 		}
-		if len(b.styles)+len(formats) > maxStyles {
+		if max(len(b.styles)+len(formats), len(inks), len(grounds), len(b.conditional), len(b.indexed)) > maxStyles {
 			return errWorkbook
 		}
 		return nil
 	})
+}
+
+func (b *book) judgePaints() {
+	for i, p := range b.paints {
+		p.hides = b.conceals(*p, paint{}) || b.conceals(*p, b.styles[i].coats...)
+	}
 }
 
 func itemAt[T any](items []T, place string) (item T, found bool) {

@@ -107,6 +107,7 @@ func addShown(add adder) {
 	add("tickets that are not shown.xlsx", styled("9", "Name,Weight", "Ann,3"), "Ann 3 | header 1 | hidden row 2", Answers{Rest: "keep"})
 	add("a name that is shown as another.xlsx", names(`"A3"`, `"A3" s="9"`), "? hidden 3")
 	addFormats(add)
+	addPaints(add)
 	add("tickets that were computed.xlsx", spelt("2.9999999999999996", "Name,Weight", "Ann,1", "Bo,3"), annAndBo+" | header 1")
 	add("a number as Java spells it.xlsx", spelt("1.234568E7", "Ticket", "3"), "12345680 1 | header 1")
 	add("a bet as Java spells it.xlsx", spelt("3.0", "T1,3"), "T1 3 1", oneOfNine)

@@ -3,6 +3,7 @@ package importer
 // This file reads the cells of one sheet. Whatever it cannot read is an error, and never an empty cell.
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,6 +28,7 @@ type gridReader struct {
 	number, column, width int // of the last row, the last cell, and the widest row
 	row                   []cell
 	next                  cell
+	covers                covers
 }
 
 // A cell is one that has text or a formula.
@@ -37,6 +39,8 @@ type cell struct {
 	code, unit     string
 	inline         []byte
 	formula        *string
+	paint          *paint
+	coats          []paint // of the runs of its text
 }
 
 // placeOf reads a place such as B7. Both numbers count from 1, and are 0 if it is none.
@@ -66,8 +70,11 @@ func (e element) isHidden(size string) bool {
 func (b *book) readGrid(t tab) (grid, error) {
 	g := gridReader{book: b, grid: grid{tab: t, looks: looks{}, hiddenRows: map[int]bool{}, hiddenColumns: map[int]bool{}}}
 	g.codes, g.units = map[[2]int]string{}, map[[2]int]string{}
+	g.covers = covers{book: b, looks: g.looks,
+		heights: axis{usual: usualHeight, sizes: map[int]int64{}}, widths: axis{usual: usualWidth, sizes: map[int]int64{}}}
 	lastHidden := 0
 	err := b.walk(t.part, func(e element) error {
+		g.covers.take(e)
 		switch {
 		case e.name == "v" && e.parent == "c":
 			g.next.stored = e.text
@@ -75,6 +82,7 @@ func (b *book) readGrid(t tab) (grid, error) {
 			g.next.formula = new(e.text)
 		case e.isText():
 			g.next.inline = append(g.next.inline, e.text...)
+			g.next.coats = g.covers.painter.withRun(g.next.coats, e.text)
 		case e.name == "c":
 			return g.endCell(e)
 		case e.name == "row" && e.parent == "sheetData":
@@ -93,6 +101,7 @@ func (b *book) readGrid(t tab) (grid, error) {
 	if err == nil && len(g.row) > 0 {
 		err = errWorkbook
 	}
+	g.covers.finish(t.part)
 	return g.grid, err
 }
 
@@ -117,6 +126,8 @@ func (g *gridReader) endCell(e element) error {
 	return nil
 }
 
+var unpainted = new(paint)
+
 // fill gives a cell its text and its look, and reports whether it could.
 func (b *book) fill(c *cell, e element) (isSound bool) {
 	s, _ := itemAt(b.styles, e.get("s"))
@@ -131,6 +142,7 @@ func (b *book) fill(c *cell, e element) (isSound bool) {
 	case kind == "s":
 		c.stored, isSound = itemAt(b.texts, value)
 		c.shown, isSound = c.stored, isSound || b.isLenient
+		c.coats = b.runs[wholeIn(strings.TrimPrefix(value, "+"))]
 	case kind == "str":
 		c.shown = Tidy(unescaped(value))
 	case kind == "b":
@@ -145,7 +157,9 @@ func (b *book) fill(c *cell, e element) (isSound bool) {
 	if kind == "s" || kind == "str" || kind == "inlineStr" {
 		c.look, isMasked = c.look&^date, s.masksText
 	}
-	if isMasked {
+	own, _ := itemAt(b.paints, cmp.Or(e.get("s"), "0"))
+	c.paint = cmp.Or(own, unpainted)
+	if isMasked || b.conceals(*c.paint, c.coats...) {
 		c.look |= masked
 	}
 	if c.formula == nil {
@@ -176,10 +190,11 @@ func (g *gridReader) endRow(e element) error {
 	}
 	cells := g.row
 	g.number, g.column, g.row = number, 0, g.row[:0]
+	g.covers.heights.note(number-1, e, "ht", perPoint)
 	if width == 0 {
 		return nil
 	}
-	shown, stored := make([]string, width), make([]string, width)
+	shown, stored, paints := make([]string, width), make([]string, width), make([]*paint, width)
 	for _, c := range cells {
 		if i := c.column - 1; shown[i] != "" || (c.number != 0 && c.number != number) {
 			return errWorkbook
@@ -192,8 +207,9 @@ func (g *gridReader) endRow(e element) error {
 		if c.unit != "" {
 			g.units[[2]int{number, c.column - 1}] = c.unit
 		}
-		shown[c.column-1], stored[c.column-1] = c.shown, c.stored
+		shown[c.column-1], stored[c.column-1], paints[c.column-1] = c.shown, c.stored, c.paint
 	}
+	g.covers.addRow(number, paints)
 	if slices.Equal(shown, stored) {
 		stored = shown
 	}

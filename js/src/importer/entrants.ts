@@ -59,7 +59,7 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
   const sums = sumRows(below, columns, r);
   const real = below.filter((row) => !BYE.test(nameOf(row)));
   const odd = oddRows(real, nameOf, !!header);
-  for (const row of r.looks.setOff(real, [...names, ...columns.amounts])) odd.add(row);
+  for (const row of r.looks.setOff(real, [...names, ...columns.amounts], r.former)) odd.add(row);
   const hasGone = (row: Row) => odd.has(row) || sums.has(row) || r.isDropped(row) || TOTAL.test(nameOf(row));
   const ends = r.former ? [] : labels(columns, real, hasGone);
   const used = [tickets, columns.seed, ...names];

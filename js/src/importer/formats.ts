@@ -2,6 +2,7 @@
 import { tidy } from "./cells.js";
 import { DATE } from "./looks.js";
 import { DATE_TOKEN, literalOf, masksNumber, masksText, QUANTITY, unitIn } from "./masks.js";
+import { coatsIn, type Paint } from "./paints.js";
 
 export interface Style {
   readonly look: number;
@@ -13,9 +14,12 @@ export interface Style {
   readonly masksText?: boolean;
   /** The letters that it adds to a number. */
   readonly unit?: string;
+  /** The colours that it names. */
+  readonly coats?: readonly Paint[];
 }
 
-const MAX_FORMAT = 255;
+export const MAX_FORMAT = 255;
+export const STORED_NUMBER = /^-?(\d+(\.\d*)?|\.\d+)([eE][-+]?\d+)?$/;
 export const BUILT_IN_DATE = /^(1[4-9]|2[0-27-9]|3[0-6]|4[5-7]|5[0-8]|7[1-9]|8[01])$/;
 
 export function styleOf(format: string): Style {
@@ -29,7 +33,8 @@ export function styleOf(format: string): Style {
   const style = styleOfNumbers(sections[0]);
   const first = { isCode: !!style.around, isDate: style.look === DATE };
   const unit = first.isDate ? "" : unitIn(sections[0]);
-  return { ...style, masksNumber: masksNumber(sections, first), masksText: masksText(sections), unit };
+  const coats = coatsIn(sections.flat());
+  return { ...style, masksNumber: masksNumber(sections, first), masksText: masksText(sections), unit, coats };
 }
 
 function styleOfNumbers(tokens: string[]): Style {
@@ -61,8 +66,7 @@ function dateOf(days: number, from1904: boolean): string {
 export function show({ look }: Style, stored: string, from1904: boolean): string {
   if (!(look & DATE) && /^\d+$/.test(stored)) return stored;
   const [value, size] = [Number(stored), Math.abs(Number(stored))];
-  const isNumber = /^-?(\d+(\.\d*)?|\.\d+)([eE][-+]?\d+)?$/.test(stored);
-  if (!isNumber || size >= 1e20 || (size > 0 && size < 1e-6)) return stored;
+  if (!STORED_NUMBER.test(stored) || size >= 1e20 || (size > 0 && size < 1e-6)) return stored;
   if (look & DATE && value >= 0 && value < LAST_DAY) return dateOf(value, from1904);
   return String(Number(value.toPrecision(15)));
 }

@@ -6,6 +6,8 @@ export const [BOLD, MERGED, COMPUTED, DATE] = [1, 2, 4, 8];
 export const UNREAD = 16;
 /** Its format does not show its value. */
 export const MASKED = 32;
+/** The second is in letters a quarter larger than the workbook's first font. */
+export const [ITALIC, LARGE] = [64, 128];
 
 export const WHICH_IS_HIDDEN = ", which the workbook hides";
 
@@ -27,12 +29,11 @@ export class Looks {
   }
 
   /** The rows whose cell in one of these columns looks as fewer than half do. */
-  setOff(rows: Row[], columns: readonly number[]): Row[] {
+  setOff(rows: Row[], columns: readonly number[], isFormer: boolean): Row[] {
+    const marks = [BOLD, MERGED, COMPUTED, DATE, ...(isFormer ? [] : [ITALIC, LARGE])];
     return columns
       .filter((column) => this.#marks.has(column))
-      .flatMap((column) =>
-        [BOLD, MERGED, COMPUTED, DATE].map((mark) => rows.filter((row) => this.has(row, column, mark))),
-      )
+      .flatMap((column) => marks.map((mark) => rows.filter((row) => this.has(row, column, mark))))
       .filter((few) => 2 * few.length < rows.length)
       .flat();
   }

@@ -6,13 +6,14 @@ import { check, invalid, TallyglassError } from "../errors.js";
 import { tidy } from "./cells.js";
 import { BUILT_IN_DATE, type Style, styleOf } from "./formats.js";
 import { BUILT_IN_MASK } from "./masks.js";
-import { BOLD, DATE } from "./looks.js";
+import { BOLD, DATE, ITALIC, LARGE } from "./looks.js";
+import { measure, type Paint, Painter, Palette } from "./paints.js";
 import { MAX_CELLS, TOO_MANY_CELLS } from "./table.js";
 
 const MAX_PACKED = 32 << 20;
 export const MAX_UNPACKED = 256 << 20;
 /** These are far more than any writer needs. */
-const [MAX_DEPTH, MAX_STYLES] = [100, 1 << 18];
+export const [MAX_DEPTH, MAX_STYLES] = [100, 1 << 18];
 export const UNSOUND = 'this is no sound .xlsx workbook; save it as one, or as "CSV UTF-8"';
 export const TOO_MUCH = "the workbook is larger than 256 MiB once it is unpacked; save the list as CSV";
 
@@ -21,6 +22,15 @@ function soundly<T>(read: () => T): T {
     return read();
   } catch (error) {
     throw error instanceof TallyglassError ? error : invalid(UNSOUND);
+  }
+}
+
+/** Reads as much as it can of a part that no cell's text depends on. */
+export function ifSound(read: () => void): void {
+  try {
+    read();
+  } catch (error) {
+    if (!(error instanceof TallyglassError)) throw error;
   }
 }
 
@@ -44,6 +54,10 @@ export class Element {
 
   is(name: string): boolean {
     return ["1", "true"].includes(this.get(name));
+  }
+
+  get isOn(): boolean {
+    return !this.get("val") || this.is("val");
   }
 
   /** This leaves out the hints at how a name is spoken. */
@@ -123,6 +137,14 @@ export const unescaped = (text: string) =>
 export const itemAt = <T>(items: T[], place: string): T | undefined =>
   /^\s*\+?\d+\s*$/.test(place) ? items[Number(place)] : undefined;
 
+export const wholeIn = (text: string) => (/^\d+$/.test(text) ? Number(text) : 0);
+
+/** Reads a place such as B7. Both numbers count from 1, and are 0 if it is none. */
+export function placeOf(name: string): [row: number, column: number] {
+  const [, letters = "", digits = ""] = /^([A-Z]{1,3})(\d+)$/.exec(name) ?? [];
+  return [wholeIn(digits), [...letters].reduce((sum, letter) => 26 * sum + letter.charCodeAt(0) - 64, 0)];
+}
+
 export interface Tab {
   readonly name: string;
   readonly part: string;
@@ -134,7 +156,13 @@ export class Book extends Parts {
   readonly tabs: Tab[] = [];
   /** They are tidy. */
   readonly texts: string[] = [];
+  /** The coats of some texts. */
+  readonly runs = new Map<number, Paint[]>();
   readonly styles: Style[] = [];
+  /** One for each style. */
+  readonly paints: Paint[] = [];
+  readonly conditional: Paint[] = [];
+  readonly palette = new Palette();
   /** Its dates count from that year. */
   from1904 = false;
   /** Its writer left the formulas to whoever opens it. */
@@ -142,6 +170,7 @@ export class Book extends Parts {
   /** Of the sheets so far. */
   cells = 0;
   size = 0;
+  steps = 0;
 
   constructor(
     bytes: Uint8Array,
@@ -162,6 +191,7 @@ export class Book extends Parts {
         isHidden: (e.get("state") || "visible") !== "visible",
       });
     });
+    ifSound(() => this.walk(byKind.get("theme") ?? "xl/theme/theme1.xml", (e) => this.palette.takeFromTheme(e)));
     this.#readTexts(byKind.get("sharedStrings") ?? "xl/sharedstrings.xml");
     this.#readStyles(byKind.get("styles") ?? "xl/styles.xml");
   }
@@ -169,8 +199,14 @@ export class Book extends Parts {
   #readTexts(part: string): void {
     if (!this.has(part)) return;
     let text = "";
+    const run = new Painter();
     this.walk(part, (e) => {
-      if (e.isText) text += e.text;
+      run.take(e);
+      if (e.isText) {
+        text += e.text;
+        const coats = run.withRun(this.runs.get(this.texts.length), e.text);
+        if (coats) this.runs.set(this.texts.length, coats);
+      }
       if (e.name !== "si") return;
       check(this.texts.push(tidy(unescaped(text))) <= MAX_CELLS, TOO_MANY_CELLS);
       text = "";
@@ -180,12 +216,21 @@ export class Book extends Parts {
   #readStyles(part: string): void {
     if (!this.has(part)) return;
     const [fonts, formats] = [[] as number[], new Map<string, Style>()];
-    let font = 0;
+    const [inks, grounds, next] = [[] as Paint[], [] as Paint[], new Painter()];
+    let [font, usualSize] = [0, 0];
     this.walk(part, (e) => {
+      next.take(e);
       const [path, format] = [`${e.parent} ${e.name}`, e.get("numFmtId")];
       if (path === "numFmts numFmt") formats.set(format, styleOf(e.get("formatCode")));
-      else if (path === "font b" && (!e.get("val") || e.is("val"))) font = BOLD;
+      else if (path === "font b" && e.isOn) font |= BOLD;
+      else if (path === "font i" && e.isOn) font |= ITALIC;
+      else if (path === "font sz" && fonts.length === 0) usualSize = measure(e.get("val"), 10);
+      else if (path === "font sz" && usualSize > 0 && 4 * measure(e.get("val"), 10) >= 5 * usualSize) font |= LARGE;
+      else if (path === "fills fill") grounds.push(next.end());
+      else if (path === "dxfs dxf") this.conditional.push(next.end(true));
+      else if (path === "indexedColors rgbColor") this.palette.indexed.push(e.get("rgb"));
       else if (path === "fonts font") {
+        inks.push(next.end());
         fonts.push(font);
         font = 0;
       } else if (path === "cellXfs xf") {
@@ -194,8 +239,14 @@ export class Book extends Parts {
           masksNumber: BUILT_IN_MASK.test(format),
         };
         this.styles.push({ ...style, look: style.look | (itemAt(fonts, e.get("fontId")) ?? 0) });
+        const [ink, fill] = [itemAt(inks, e.get("fontId") || "0"), itemAt(grounds, e.get("fillId"))];
+        this.paints.push({ ink: ink?.ink, ground: fill?.ground, hides: ink?.hides || fill?.hides });
       }
-      check(this.styles.length + formats.size <= MAX_STYLES, UNSOUND);
+      const counts = [inks, grounds, this.conditional, this.palette.indexed].map(({ length }) => length);
+      check(Math.max(this.styles.length + formats.size, ...counts) <= MAX_STYLES, UNSOUND);
     });
+    // The palette comes last.
+    for (const [i, paint] of this.paints.entries())
+      paint.hides = this.palette.conceals(paint, [{}, ...(this.styles[i].coats ?? [])]);
   }
 }
