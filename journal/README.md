@@ -429,7 +429,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [OT3](bugs/OT3-going-back-in-the-first-vote.md) | Going back during the first vote after an upgrade stopped agreement | fixed | a tester |
 | [OT4](bugs/OT4-steps-break-the-old-release.md) | After the upgrade's first steps, the old release no longer started | fixed | a tester |
 | [OT6](bugs/OT6-health-of-another-chain.md) | `health` and `status` passed another chain's server | fixed | a tester |
-| [OT7](bugs/OT7-restore-of-another-backup.md) | `keys restore` took the other chain's backup | fixed in part | a tester |
+| [OT7](bugs/OT7-restore-of-another-backup.md) | `keys restore` took the other chain's backup | fixed | a tester |
 | [OT10](bugs/OT10-setup-leaves-the-old-port.md) | On older settings, a new address left the port as it was | fixed | a tester |
 | [OT11](bugs/OT11-genesis-under-a-umask.md) | Under a strict umask, the member could not read its genesis | fixed | a tester |
 | [KB31](bugs/KB31-dropped-protocol.md) | A release that has dropped the protocol in force would start | not a bug | a review |
@@ -505,7 +505,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [NO6](bugs/NO6-node-office-cannot-reopen.md) | A Node office could not open a large batch that it had written | fixed | a tester |
 | [OF1](bugs/OF1-accepted-match-called-false.md) | `match compare` called another player's accepted match false | fixed | a tester |
 | [XO1](bugs/XO1-old-batch-plans-refused.md) | A released batch's own plans were refused if their keys had capitals | fixed | a tester |
-| [XO2](bugs/XO2-shortened-file-retired.md) | An office retired a file that was shorter than its batch, and did not join two copies | partly fixed | a tester |
+| [XO2](bugs/XO2-shortened-file-retired.md) | An office retired a file that was shorter than its batch, and did not join two copies | fixed | a tester |
 | [TO2](bugs/TO2-live-copy-misses-a-batch.md) | A copy of a running office lacked a whole batch | fixed | a tester |
 | [TO3](bugs/TO3-damaged-head-is-not-joined.md) | A damaged first line lost tickets, though a backup beside it had that line | fixed | a tester |
 | [TO4](bugs/TO4-restore-frees-the-lock.md) | Unpacking a backup over a running office freed its lock | fixed | a tester |
@@ -683,6 +683,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [VD4](bugs/VD4-quick-stale-mirror-ends-the-survey.md) | A quick mirror that was behind hid a slow clock | partly fixed | a tester |
 | [VD5](bugs/VD5-destroy-shreds-an-organisers-key.md) | `keys destroy` shredded an organiser's key in an archived key folder | fixed | a tester |
 | [VD6](bugs/VD6-respelt-code-passes.md) | A forged receipt with its code in lower case passed beside the true one | fixed | a tester |
+| [ZD1](bugs/ZD1-announced-draw-bound-early.md) | An announced draw was bound while its sales were open | fixed | a review |
+| [ZO1](bugs/ZO1-large-list-ignores-flags.md) | A list too large to import was bound against its flags | fixed | a tester |
 | [XL1b](bugs/XL1b-old-claim-changes-its-verdict.md) | With only an ID, an earlier draw's stripped workbook turned amber | fixed | a review |
 | [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
 | [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |

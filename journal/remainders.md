@@ -15,8 +15,8 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | KB28 | Nothing refuses going back to `a16f3d4` after a notice. | [C36](contradictions.md) |
 | KB3 | A mirror with a slow clock follows liars. | [KB5](bugs/KB5-slow-clock-denies-rounds.md) |
 | LM1 | A keno's column of stakes has no title, and is taken for marked numbers. | [UD4](bugs/UD4-keno-counts-other-columns.md) |
-| XL1 | A conditional format or a picture disguises a cell, or a plan binds no workbook. | [XL1](bugs/XL1-formats-fool-the-checker.md) |
 | TG2 | One mirror has the new seal, but the next block is not sealed yet. | [TG2](bugs/TG2-client-keeps-a-replaced-seal.md) |
+| XL1 | A font, an indent or a table's style disguises a cell, or a plan binds no workbook. | [XL1](bugs/XL1-formats-fool-the-checker.md) |
 | KB21 | 500 clients on each core were 16.6 s late after a halt. | [R12](bugs/R12-crowd-collapses.md), and [a run](results/promises.md) |
 | CO3 | In a beacon that has shrunk, a member that loses its keys' disk needs the first committee's count of witnesses. | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) |
 | LB2 | A block that very few members hold is found slowly. | [LB1](bugs/LB1-large-block-never-arrives.md) |
@@ -30,6 +30,4 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 
 These have a cause of their own, and no test at all:
 
-- `keys destroy` does not notice [a compressed or encrypted key](bugs/UD8-destroy-shreds-other-keys.md) that somebody has put inside an archived key folder.
-- Without hard links, a killed `draw commit` can leave [half a key or plan](bugs/W9-empty-key-or-plan.md).
 - A second resume that is stopped just as its member is killed can [outlive its cancelling](bugs/UK5-resume-outlives-its-cancelling.md).
