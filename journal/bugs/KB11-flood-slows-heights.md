@@ -30,3 +30,15 @@ The five colluders' own processes took over a quarter of the cores, too. We have
 None was kept. **What is left to try:** put the later waves off for as long as an earlier maker still gains tokens. Colluding makers must not be able to feign that.
 
 `worst-flood` plays `worst-order` and `flood` together. It passed at 7 members on two cores.
+
+**What the flood costs.** In the first 80 s of the test's run, two members used 9 s of the core each, and the least busy 1 s. We sampled all 17 processes for 40 s of it.
+Answers to `WantRounds` took 8% of the samples, to `WantHistory` 6.5%, and to `Poll` 6%. Reading links took 10%, and the arithmetic of blocks 3%.
+
+**A trial that passed.** `member.links.receive` dropped each peer's questions beyond five a second of each kind, with ten saved up. Each row is one run.
+
+| code | certified after, in seconds | longest gap | core full |
+| --- | --- | --- | --- |
+| unchanged | 52, 56, 63, 61 | 20.5 s | 82% |
+| the trial | 33, 37, 31, 30 | 2.4 s | 39% |
+
+It is not in the product. An honest member that catches up may ask for rounds and history faster than that, so those kinds need their own bound, which was not tested.
