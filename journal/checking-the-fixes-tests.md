@@ -39,3 +39,11 @@ All else was only read.
 | The weight `1e-7`; the live test's `--weight-column`; the rest | They follow changed rules, or are as strict, by reading. |
 
 A later review, by reading, found three more as strict as before: the stand-in mirror of [UP5](bugs/UP5-members-outrun-their-mirror.md), the page's test that now answers the question about a repeated title, and `doctor`'s reworded warning.
+
+## Three more, by reading, up to f2656505
+
+| change | verdict |
+| --- | --- |
+| `client/archive_test.go` | Stricter. It is new since `bd7d54a`. Its burst keeps its 40 reads and its limit, and now meets three kinds of web server where it met one. |
+| `mesh/largest_test.go` | As strict. The same limits moved into a helper, and KB16's expected failure is new. |
+| `TestAServerThatLagsEndsNoWaitForTheOthers` | As strict, since only its name and words changed. But it sets a counter by hand, so it never showed how a mirror that is catching up is counted, which was XK1. `TestAMirrorThatIsCatchingUpHasNotAnswered` does. |

@@ -3,7 +3,8 @@
 Between `a16f3d4` and `bd7d54a`, 17 of the 70 [promises](../docs/PROMISES.md) were reworded to say less, most after a test had failed. The promise check then reported that all were kept.
 Each now begins with its released words again. Whatever the product still cannot keep follows **Except**, so that no condition hides inside a promise.
 
-**Only P19 has no exception left,** and [KL2](bugs/KL2-one-address-two-witnesses.md) still breaks it. Five exceptions have become narrower, in P1, P6, P13, P14 and P22. Two have become wider, in P20 and P24.
+**Only P19 has no exception left,** and [KL2](bugs/KL2-one-address-two-witnesses.md) still breaks it. Two exceptions have become narrower, in P1 and P6. Three have become wider, in P20, P24 and P70.
+Those of P13, P14 and P22 have become narrower in one way and wider in another.
 We weighed deleting every exception, and calling those rows broken. But the check judges the narrower words, so its "kept" would then have said more than it had seen.
 
 ## The seventeen
@@ -29,7 +30,12 @@ We weighed deleting every exception, and calling those rows broken. But the chec
 | promise | it said | now | why |
 | --- | --- | --- | --- |
 | P20, P24, and the guide's "at most 20 s" | A member votes after a restart, whether or not a mirror answers. | It waits for all its `restore-from` mirrors, or one that followed the beacon. | Restored members [gave a round two values](bugs/XK4-mirror-vouches-for-old-disks.md) with no colluder. We chose the halt. |
+| P13, P14 | Beside a slow clock, one honest source that answers within 2 s is enough. | It is not, if the pin or the majority is faulty. P13's exception also covers every start, and not only one on an old folder. | A mirror now goes by [its pin or majority](pins-and-lists.md). |
+| P22 | A mirror starts if its first upstream is sound, beside 39 faulty ones. | The same list of 40 starts only once its operator has pinned that one. The halt after which this applies was ten minutes, and is now "long". | [The first upstream](bugs/b1-first-upstream-trusted.md) could fool it. |
+| P70 | Up to 39 lost records need no operator, and `resume` refuses what it sees to be unsafe. | The row says "a few", and `--risk-fork` overrides the refusal. | Those are the words of `a16f3d4`. The product allows as many as before, and then only warned. |
+| P99's limit | Thieves of the last quorum that the contract knows can forge rounds. | Thieves of any quorum, however long retired, can forge an epoch of its term that the contract has not seen. | [KB1](bugs/KB1-retired-keys-and-the-contract.md) showed that the old words were never true. |
 | P99 | Any two proved histories stop the contract. | Only two within a week of each other do. | Any past quorum's keys [could stop it for good](bugs/KB1-retired-keys-and-the-contract.md). |
+| the changelog, on both clients | A first read takes 2.5 s if half of the mirrors hang. | Nearly every read does, and also if they are dead. | [Each shorter wait](bugs/KB25-reads-wait-out-a-hearing.md) let a forgery through. |
 | TypeScript's page | Bad mirrors cost a read about 2 s. | It is 3 s if they are half of the list, for later reads too. | A hearing that had failed [covered later forgeries](bugs/XS4-failure-covers-later-reads.md). |
 | the guide, on growth | A chain of 120 can grow to 319 members. | Beyond 243 that takes `--force`. | Those who may collude [would make an old quorum](bugs/DR5-growth.md). |
 | the runbook | A block needs one member with links to 80 others. | Each of those must also be able to call 40. | [BL1](bugs/BL1-one-link-left.md) is open, and the old words were never true. |
@@ -37,6 +43,9 @@ We weighed deleting every exception, and calling those rows broken. But the chec
 | the guide, on locks | A lock reaches about seven minutes. | It reaches a little over six. | That is the lookahead, and the old figure was wrong. |
 
 P56, P64, P67, P79, P91 and P95 also say less than they did, though the product has not changed. Each [contradicted another promise or the specification](contradictions.md), and lost.
+P30 and P32 have gained the limit that a good mirror needs room for the stream, which only the page on security had. P22 has gained that of 1,024 networks.
+
+The list also no longer quotes its sources, whose words were often stronger than the row, and no longer says that it is checked after every change. [The promise check](../lab/README.md#the-stronger-words) judges 13 of those stronger wordings.
 
 ## Weakened before their first release
 

@@ -1,6 +1,6 @@
 # XK1: A mirror that was catching up lifted the guard against old disks
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAServerThatLagsEndsNoWaitForTheOthers`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatIsCatchingUpHasNotAnswered`; `TestAServerThatLagsEndsNoWaitForTheOthers`
 
 **How it showed.** Three real members of four returned on snapshots, each with four mirrors in `restore-from`. Only one mirror was up, on an empty disk, and it gave 503 for `latest`. The members voted, and round 84 got a second value (P1).
 
