@@ -20,6 +20,7 @@ import (
 // The record and the report call its process the rig.
 type driver struct {
 	plan
+	market
 	dir          string
 	chain        *beacon.Chain
 	servers      []*process // members, then mirrors
@@ -106,6 +107,13 @@ func (d *driver) agreed(server int, height uint64, until time.Time) bool {
 		}
 	}
 	return false
+}
+
+// expectBlock waits until a mirror holds a block that has not begun yet.
+func (d *driver) expectBlock(promise int, when string) {
+	height := d.nextHeight(time.Now())
+	witness(promise, d.agreed(len(d.servers)-1, height, d.heightStart(height).Add(255*time.Second)),
+		"block %d, the first to begin %s, was not agreed in 4¼ minutes", height, when)
 }
 
 type status struct {

@@ -16,7 +16,7 @@ type judge struct {
 	plan
 	chain    *beacon.Chain
 	events   []event // by the time at which they ended
-	verdicts [len(promises)]verdict
+	verdicts [strong + len(promises)]verdict
 	spans    map[string][]stretch // by code, and the steps under "step"
 	bad      map[int][]stretch    // by server
 	stalls   map[int][]stretch    // by process
@@ -73,6 +73,10 @@ func judgeAll(p plan, chain *beacon.Chain, events []event) *judge {
 	j.draws()
 	j.relays()
 	j.leases()
+	j.tiles()
+	j.tickets()
+	j.strongerServers()
+	j.denials()
 	return j
 }
 
@@ -189,6 +193,16 @@ func (j *judge) lacking(round uint64, t int64) (count int) {
 		}
 	}
 	return count % mirrors
+}
+
+// atEveryGoodMirror returns when the slowest good mirror had a round that was out, since a client may follow that one.
+func (j *judge) atEveryGoodMirror(round uint64, out int64) int64 {
+	for server := j.Members; server < len(j.Names); server++ {
+		if at := j.firsts[[2]uint64{uint64(server), round}]; !j.isBad(server, out-2000, max(at, out)) {
+			out = max(out, at)
+		}
+	}
+	return out
 }
 
 // onTime reports whether mirrors had every round that fell due in a stretch within a second.

@@ -49,7 +49,7 @@ func (j *judge) expect(promise int, kept bool, e event, problem string) {
 
 // within holds a wait to a limit, less the time for which the waiting process itself stood still.
 func (j *judge) within(promise int, limit int64, e event, from int64, problem string) {
-	if slices.Contains(fine, promise) && strings.HasPrefix(j.step(from), "crowd-") {
+	if slices.Contains(fine, promise%strong) && strings.HasPrefix(j.step(from), "crowd-") {
 		return
 	}
 	took, v := e.got-from, &j.verdicts[promise]
@@ -87,7 +87,7 @@ func (j *judge) timely(promise int, excess int64, e event, from int64, problem s
 	enough, since := (excess+1)/2, from-min(5000, 4*(e.got-from))
 	members, mirrors := j.saturation("members", from, e.got), j.saturation("mirrors", from, e.got)
 	serverFull := (e.who < j.Members && members >= enough) || (e.who >= j.Members && mirrors >= enough)
-	starved := (slices.Contains(fine, promise) && mirrors >= enough) || (promise == 48 && serverFull)
+	starved := (slices.Contains(fine, promise%strong) && mirrors >= enough) || (promise%strong == 48 && serverFull)
 	if (j.saturation(own, since, e.got) >= enough && e.kind != "beacon") || starved {
 		v.checks, v.unsure = v.checks-1, v.unsure+1
 		return
@@ -136,6 +136,8 @@ func (j *judge) describe(e event) string {
 		who = j.Names[e.who]
 	} else if strings.HasPrefix(e.kind, "relay-") {
 		who = fmt.Sprint("relay-", e.who)
+	} else if strings.HasPrefix(e.kind, "tile") || strings.HasPrefix(e.kind, "ticket") || e.kind == "total" {
+		return fmt.Sprintf("%s %d -> %s, %.400s", e.kind, e.num, e.code, e.note)
 	} else if e.kind == "beacon" {
 		return fmt.Sprint("round ", e.num, " of the beacon")
 	}

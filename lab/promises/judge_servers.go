@@ -128,7 +128,7 @@ func (j *judge) servers() {
 // sweeps checks that in each sweep, each server gave each round that was out. Those three are the keys of swept.
 func (j *judge) sweeps(swept map[[3]uint64]bool) {
 	for i, s := range j.spans["sweep"] {
-		promise, last := map[string]int{"11": 11, "17": 17, "18": 18}[s.note], j.newestBefore(s.from-500)
+		promise, last := map[string]int{"11": 11, "17": 17, "18": 18, "75": 75}[s.note], j.newestBefore(s.from-500)
 		for server := range j.Names {
 			for round := uint64(1); round <= last; round++ {
 				j.expect(promise, swept[[3]uint64{uint64(i), uint64(server), round}],
@@ -161,6 +161,9 @@ func (j *judge) beacon() {
 			continue
 		}
 		j.within(20, roundLimit, e, before, "it came")
+		if promise, ok := map[string]int{"upgrade": 92, "members-move": 96}[j.step(e.got)]; ok {
+			j.within(promise, roundLimit, e, before, "it came")
+		}
 		j.noteTime(e.got, beaconGap, e.got-before)
 		for server := j.Members; server < len(j.Names) && e.got-before <= roundLimit && r < last; server++ {
 			from, to := j.firsts[[2]uint64{uint64(server), r - 1}], cmp.Or(j.firsts[[2]uint64{uint64(server), r}], j.end)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"tallyglass.example/tallyglass/beacon"
 )
 
 // waits judges what Watch and Wait gave each user, and the wait that was still open at the end.
@@ -75,17 +77,15 @@ func (j *judge) oneWait(e event, previous map[int]event, woke map[int]int64) {
 		!j.isBad(len(j.Names)-1, at-10_000, e.got) {
 		j.within(33, 1000, e, max(at, before.got), "its pinned mirror had it, and it came")
 	}
+	if class != "command" && user.note == "" && before.got < out {
+		j.strongerWait(e, out)
+	}
 	step := j.step(e.got)
 	if strings.HasPrefix(step, "one-") && class != "command" && user.note == "" {
-		for server := j.Members; server < len(j.Names); server++ { // it may follow the slowest of the good ones
-			if at := j.firsts[[2]uint64{uint64(server), e.round}]; !j.isBad(server, out-2000, max(at, out)) {
-				out = max(out, at)
-			}
-		}
-		j.within(j.either(e, 31, 43), oneBad, e, out, "every good mirror had it, and it came")
+		j.within(j.either(e, 31, 43), oneBad, e, j.atEveryGoodMirror(e.round, out), "every good mirror had it, and it came")
 	} else if step == "mirror-full" {
 		j.within(50, roundLimit, e, before.got, "it came")
-	} else if class == "leased" && j.step(j.due(e.round)) == "datagrams-lost" {
+	} else if class == "leased" && strings.HasPrefix(j.step(j.due(e.round)), "datagrams-") {
 		j.within(leasePromise, roundLimit, e, before.got, "it came")
 	}
 }
@@ -167,14 +167,22 @@ func (j *judge) reads() {
 		} else {
 			j.within(promise, limit, e, e.sent, "it was answered")
 		}
+		if e.code == "ok" && bad > 0 {
+			j.strongerRead(e)
+		}
 	}
+}
+
+// stampLimit is the milliseconds that P56 allows for registering.
+func stampLimit(chain *beacon.Chain) int64 {
+	return max(60_000, 5*int64(chain.RoundsPerBlock())*chain.Period().Milliseconds())
 }
 
 // draws judges registrations and look-ups: an ID has one plan and one result, in time, and keeps them.
 func (j *judge) draws() {
 	claims, drawn, results := map[string][]event{}, map[string]event{}, map[string]uint64{}
 	confirmedAt, open := map[string]int64{}, map[string]event{}
-	limit := max(60_000, 5*int64(j.chain.RoundsPerBlock())*j.chain.Period().Milliseconds())
+	limit := stampLimit(j.chain)
 	registered := func(e event, id string) {
 		from := e.sent
 		for _, s := range j.spans["beyond"] {
@@ -197,6 +205,9 @@ func (j *judge) draws() {
 		case "find":
 			if !j.lacksMajority(e) && e.sent > drawn[id].got+2000 && j.mirrorsKnow(e.sent, e.got) {
 				j.timely(55, excessUnless(e.code == "ok"), e, e.sent, "it is confirmed, but the look-up ended")
+			}
+			if e.sent > drawn[id].got+2000 {
+				j.strongerFind(e)
 			}
 		case "http-draw":
 			key := fmt.Sprint(e.who, id)

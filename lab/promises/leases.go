@@ -47,3 +47,13 @@ func (d *driver) loseDatagrams() {
 	wait(12)
 	d.mend()
 }
+
+// spoilDatagrams drops a third of them. Those of three mirrors also come a second late, and so out of order.
+func (d *driver) spoilDatagrams() {
+	shell("nft add rule ip t f ip protocol udp numgen random mod 3 0 drop")
+	defer d.mend()
+	for _, i := range d.mirror(0, 2, 4) {
+		defer d.slow(d.servers[i], d.leased.ip+" ipproto udp", 1000)()
+	}
+	wait(12)
+}

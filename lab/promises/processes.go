@@ -61,6 +61,7 @@ func (d *driver) restart(which []int) {
 	for _, i := range which {
 		d.start(d.servers[i], 64)
 		go d.probe(i)
+		go d.probeTiles(i)
 	}
 }
 

@@ -92,6 +92,27 @@ func TestOnlyMirrorsThatCannotConfirmExcuseACall(t *testing.T) {
 	}
 }
 
+func TestALookUpThatP55ExcusesBreaksItsStrongerWords(t *testing.T) {
+	p, chain, events := soundRecord()
+	sound := judgeAll(p, chain, events)
+	for i, e := range events {
+		if e.kind == "find" && sound.lacksMajority(e) {
+			events[i].code, events[i].got = "timeout", e.sent+30_000
+		}
+	}
+	if j := judgeAll(p, chain, events); j.word(55) == "BROKEN" || j.word(strong+55) != "BROKEN" {
+		t.Errorf("P55 is %s, and P55+ is %s", j.word(55), j.word(strong+55))
+	}
+}
+
+func TestEachStrongerWordingHasAPlantedFault(t *testing.T) {
+	for n := range stronger {
+		if !slices.ContainsFunc(plants, func(f plant) bool { return f.promise == strong+n }) {
+			t.Errorf("nothing shows that %s can be broken", label(strong+n))
+		}
+	}
+}
+
 func TestTheReportHasTheRowsOfTheList(t *testing.T) {
 	page, err := os.ReadFile("../../docs/PROMISES.md")
 	if err != nil {

@@ -40,6 +40,11 @@ import (
 //	relay-round, relay-draw          it gave a plain answer as it started, when round num was public
 //	relay-back                       it was on time, after it had been started or woken
 //
+// A server or a relay, which the note names:
+//
+//	tile                             it answered for tile num; value is 1 if it called that immutable
+//	total                            it said that there are num handovers
+//
 // A process:
 //
 //	stall, leave                     it stood still, or ended
@@ -55,6 +60,9 @@ import (
 //	cpu                              the pool of cores in code was num percent busy
 //	lie                              the lying upstream gave a false answer
 //	handover                         the last committee begins at round num
+//	tile-round, tile-file            a tile held round num, or an export held tile num
+//	ticket                           an office sold the ticket whose code is the note
+//	ticket-prove, ticket-result      it answered that call; if drawn, num is the round and bytes the closing time
 type event struct {
 	kind         string
 	who          int    // a client, a server, a process or a promise, by kind
@@ -139,7 +147,8 @@ func missed(why string, promises ...int) {
 
 // span begins a stretch of time, and returns what ends it. The code says what holds meanwhile: a server is "bad",
 // exactly f members are down ("f-down"), more than f are faulty ("beyond"), no quorum is connected ("halt"), a relay
-// is not well ("relay-down"), or all servers are asked for everything ("sweep", which has a promise for its server).
+// is not well ("relay-down"), over f members are dead ("outage"), a server has had time to start in that outage
+// ("restarted"), or all servers are asked for everything ("sweep", which has a promise for its server).
 func span(code string, server int, note string) func() {
 	from := now()
 	return sync.OnceFunc(func() { emit(event{kind: "span", code: code, who: server, sent: from, note: note}) })

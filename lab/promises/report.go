@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -105,9 +106,12 @@ var promises = [...]string{
 
 // elsewhere are the rows that a record cannot judge.
 var elsewhere = []int{
-	7, 8, 9, 12, 21, 27, 39, 59, 60, 62, 63, 66, 71, 72, 73, 74, 75, 76, 77, 78, 79,
-	80, 81, 82, 83, 84, 85, 86, 87, 88, 89, 92, 93, 94, 95, 96, 97, 98, 99, 102, 103, 104,
+	7, 8, 9, 12, 21, 27, 39, 59, 60, 62, 63, 66, 71, 72, 73, 74, 76, 77, 78, 79,
+	80, 81, 82, 84, 86, 87, 89, 93, 94, 95, 97, 99, 102, 103, 104,
 }
+
+// onlyInSmall are the rows that no step of the full size bears on.
+var onlyInSmall = []int{75, 92}
 
 // word is a promise's verdict. It is "kept" only if every fault that bears on it took effect,
 // and every wait could be judged.
@@ -115,9 +119,9 @@ func (j *judge) word(promise int) string {
 	switch v := j.verdicts[promise]; {
 	case v.failures > 0:
 		return "BROKEN"
-	case slices.Contains(elsewhere, promise):
+	case slices.Contains(elsewhere, promise), j.large() && slices.Contains(onlyInSmall, promise):
 		return "elsewhere"
-	case len(v.missed) > 0 || v.checks == 0:
+	case len(j.verdicts[promise%strong].missed) > 0 || v.checks == 0:
 		return "NOT TESTED"
 	case v.unsure > 0:
 		return "UNSURE"
@@ -181,9 +185,16 @@ func (j *judge) printSteps() []string {
 // printPromises prints each verdict, with the worst failure of each step. It returns the promises by their verdicts.
 func (j *judge) printPromises(order []string) map[string][]string {
 	rows := map[string][]string{}
-	for n := 1; n < len(promises); n++ {
+	titles := map[int]string{}
+	for n, title := range promises[1:] {
+		titles[1+n] = title
+	}
+	for n, title := range stronger {
+		titles[strong+n] = title
+	}
+	for _, n := range slices.Sorted(maps.Keys(titles)) {
 		v, word := j.verdicts[n], j.word(n)
-		rows[word] = append(rows[word], fmt.Sprint("P", n))
+		rows[word] = append(rows[word], label(n))
 		var facts []string
 		add := func(when bool, format string, args ...any) {
 			if when {
@@ -195,7 +206,8 @@ func (j *judge) printPromises(order []string) map[string][]string {
 		add(v.worst > 0, "worst %d ms", v.worst)
 		add(v.unsure > 0, "%d more were late or failed while the cores were full", v.unsure)
 		add(len(v.missed) > 0, "%s", strings.Join(slices.Compact(v.missed), ", "))
-		fmt.Println(strings.TrimSpace(fmt.Sprintf("P%-3d %-32s %-10s %s", n, promises[n], word, strings.Join(facts, "; "))))
+		fmt.Println(strings.TrimSpace(fmt.Sprintf("%-4s %-32s %-10s %s", label(n), titles[n], word,
+			strings.Join(facts, "; "))))
 		for _, step := range order {
 			if b := v.steps[step]; b != nil {
 				full := ""

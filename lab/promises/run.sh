@@ -37,9 +37,16 @@ rm -rf "$out/tree/lab/promises" "$out/tree/js/test/promises"
 tar -cC "$root" lab/promises js/test/promises | tar -xC "$out/tree"
 echo "checking $commit in $out"
 
-build() { CGO_ENABLED=0 timeout 600 go build -C "$out/tree" -trimpath -buildvcs=false -o "$out/bin/$1" "${@:2}"; }
+build() {
+	CGO_ENABLED=0 timeout 600 go build -C "$out/${tree:-tree}" -trimpath -buildvcs=false -o "$out/bin/$1" "${@:2}"
+}
 build tallyglass ./cmd/tallyglass
 build promises ./lab/promises
+# The step "upgrade" begins from the last release.
+mkdir "$out/released"
+git -C "$root" archive bd7d54a | tar -xC "$out/released"
+tree=released build released ./cmd/tallyglass
+rm -r "$out/released"
 overlay=$("$root/lab/load/crowd/traitor.sh" "$out/tree" "$out/traitor")
 build traitor -overlay "$overlay" ./cmd/tallyglass
 (cd "$out/tree/js" && timeout 300 npm ci --prefer-offline --no-audit --no-fund && timeout 300 npm run build) \

@@ -32,6 +32,8 @@ func otherBytes(e *event) { e.bytes++ }
 
 func failed(e *event) { e.code = "failed" }
 
+func coded(code string) func(*event) { return func(e *event) { e.code = code } }
+
 func older(e *event) { e.round -= 5 }
 
 func later(ms int64) func(*event) { return func(e *event) { e.got += ms } }
@@ -104,6 +106,48 @@ var plants = []plant{
 	{29, "a round skipped on leases", "round", "leased", "calm", lose},
 	{31, "500 ms lost to one mirror's lease", "round", "leased", "one-dies", later(500)},
 	{101, "6 s lost with the datagrams", "round", every, "datagrams-lost", later(6000)},
+	{101, "6 s lost to spoiled datagrams", "round", every, "datagrams-spoiled", later(6000)},
+	{88, "a tile that does not verify", "tile", "", "export", coded("false")},
+	{88, "a tile with other bytes", "tile", "", "export", otherBytes},
+	{88, "other rounds in the tiles", "tile-round", every, "", otherBytes},
+	{88, "a tile that is immutable too soon", "tile", "", "export", func(e *event) {
+		e.value, e.got = 1, unplanted.due(finalFrom(unplanted.chain, e.num))-1
+	}},
+	{5, "an early tile", "tile", "", "export", func(e *event) { e.num += 100 }},
+	{98, "an export with another tile", "tile-file", "", "export", otherBytes},
+	{98, "an export with a gap", "tile-file", "", "export", coded("false")},
+	{83, "a ticket's second result", "ticket-result", "", receiptsStep, otherValue},
+	{83, "a ticket that closed after its round", "ticket-result", "", receiptsStep, func(e *event) { e.bytes *= 2 }},
+	{83, "one code for all tickets", "ticket", every, "", func(e *event) { e.note = "the-same" }},
+	{85, "a withheld ticket", "ticket-result", "", receiptsStep, coded("withheld")},
+	{85, "a forgotten ticket", "ticket-prove", "", receiptsStep, lose},
+	{85, "a sale at the end of a long halt", "ticket", "", "", func(e *event) {
+		for _, s := range unplanted.spans["halt"] {
+			if s.to-s.from > 30_000 {
+				e.sent, e.got = s.to-20, s.to-10
+			}
+		}
+	}},
+	{96, "6 s between rounds in a move", "", every, "members-move", later(4000)},
+	{92, "6 s between rounds in an upgrade", "", every, "upgrade", later(4000)},
+	{75, "rounds lost in an upgrade", "http-range", every, "upgrade", lose},
+	{strong + 13, "tiles taken back", "tile", every, "export", coded("404")},
+	{strong + 13, "handovers taken back", "total", every, "export", func(e *event) { e.num = 0 }},
+	{strong + 14, "tiles denied by old disks", "tile", every, "all-on-old-disks", coded("404")},
+	{strong + 14, "no handovers on old disks", "total", every, "all-on-old-disks", func(e *event) { e.num = 0 }},
+	{strong + 14, "draws pending on old disks", "http-draw", every, "all-on-old-disks", coded("pending")},
+	{strong + 23, "a round with over f dead", "http-first", every, "restart-in-a-halt", later(-3000)},
+	{strong + 26, "no past after a start in a halt", "http-round", every, "restart-in-a-halt", coded("503")},
+	{strong + 30, "rounds 2.1 s late", "round", every, "calm", later(2100)},
+	{strong + 31, "500 ms lost to three mirrors", "round", every, "three-hang", later(500)},
+	{strong + 36, "reads of 3.5 s", "get", every, "three-hang", later(3500)},
+	{strong + 42, "rounds 2.1 s late", "round", every, "calm", later(2100)},
+	{strong + 43, "300 ms lost to three mirrors", "round", every, "three-hang", later(300)},
+	{strong + 44, "reads of 2.5 s", "get", every, "three-hang", later(2500)},
+	{strong + 47, "unhealthy though on time", "http-health", every, "calm", coded("503")},
+	{strong + 48, "a stream silent for 2.7 s", "http-first", "", "calm", func(e *event) { e.sent = e.got - 2700 }},
+	{strong + 55, "look-ups that wait for a majority", "find", every, "half-of-the-list-dies", later(6000)},
+	{strong + 55, "look-ups that fail without one", "find", every, "half-of-the-list-dies", failed},
 }
 
 func (f plant) suits(e event) bool {
@@ -157,7 +201,7 @@ func selfTest(dir string) (status int) {
 	counts := map[string]int{}
 	say := func(result string, promise int, what string) {
 		counts[result]++
-		fmt.Printf("%-8s P%-3d %s\n", result, promise, what)
+		fmt.Printf("%-8s %-4s %s\n", result, label(promise), what)
 	}
 	for n, f := range plants {
 		say(results[n], f.promise, f.what)

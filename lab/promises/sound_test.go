@@ -46,12 +46,14 @@ func soundRecord() (plan, *beacon.Chain, []event) {
 	for _, name := range []string{
 		"crowd-watches-first", "calm", "one-dies", "three-hang", "f-die", "late-then-death", "old-disks", "bad-bytes",
 		"kill-everything", "halt-with-traitors", "afterwards", "all-lose-data", "datagrams-lost", "relay-dies",
-		"relays-restart",
+		"relays-restart", "half-of-the-list-dies", "members-move", "datagrams-spoiled", "restart-in-a-halt", "export",
+		receiptsStep, "upgrade", "all-on-old-disks",
 	} {
 		r.step(name, first)
 		first += roundsInAStep
 	}
 	r.add(event{kind: "end", got: r.due(first) - 100})
+	r.span("halt", 0, r.due(1)-60_000, r.due(1)-20_000) // the only one so long that an office must stop selling
 	return r.plan, r.chain, r.events
 }
 
@@ -84,13 +86,13 @@ func (r *recorder) step(name string, first uint64) {
 	r.add(event{kind: "played", note: name, got: to})
 	haltEnds := int64(0)
 	switch name {
-	case "three-hang":
+	case "three-hang", "half-of-the-list-dies":
 		for mirror := range 3 {
 			r.span("bad", r.Members+mirror, from, to-1000) // a look-up is excused for a second after it
 		}
 	case "late-then-death":
 		r.span("beyond", 0, from, from+40)
-	case "old-disks":
+	case "old-disks", "all-on-old-disks":
 		r.add(event{kind: "new-disk", who: r.Members, got: from})
 	case "bad-bytes":
 		r.sweep(18, last)
@@ -98,6 +100,14 @@ func (r *recorder) step(name string, first uint64) {
 		r.sweep(11, last)
 	case "all-lose-data":
 		r.sweep(17, last)
+	case "upgrade":
+		r.sweep(75, last)
+	case "restart-in-a-halt":
+		haltEnds = r.due(first+3) - 500
+		r.span("outage", 0, from, haltEnds)
+		r.span("beyond", 0, from, haltEnds)
+		r.span("restarted", r.Members, from, haltEnds)
+		r.give("http-round", r.Members, first-2, from+1000)
 	case "relay-dies":
 		r.restartRelay(0, from, first+2)
 	case "relays-restart":
@@ -116,6 +126,37 @@ func (r *recorder) step(name string, first uint64) {
 		}
 	}
 	r.draw(name, first)
+	r.tile(name, first)
+	r.ticket(name, first)
+}
+
+// tile has a mirror give the first tile and the lineage, once that tile is final.
+func (r *recorder) tile(step string, first uint64) {
+	if first <= finalFrom(r.chain, 0) {
+		return
+	}
+	at := r.due(first)
+	r.add(event{kind: "tile", who: r.Members, sent: at - 10, got: at, code: "200", value: 1, bytes: 9})
+	r.add(event{kind: "total", who: r.Members, sent: at - 10, got: at, code: "200", num: 1})
+	if step == "export" {
+		r.add(event{kind: "tile-round", got: at, code: "200", num: 7, bytes: 7})
+		r.add(event{kind: "tile-file", got: at, code: "200", bytes: 9})
+	}
+}
+
+// ticket sells two tickets in the calm, and collects them in the end.
+func (r *recorder) ticket(step string, first uint64) {
+	for _, code := range []string{"one", "another"} {
+		e := event{kind: "ticket", sent: r.due(first) - 10, got: r.due(first), code: "ok", note: code}
+		if step == "calm" {
+			r.add(e)
+		} else if step == receiptsStep {
+			e.num, e.value, e.bytes = 30, 5, uint64(r.due(20))
+			for _, e.kind = range []string{"ticket-prove", "ticket-result"} {
+				r.add(e)
+			}
+		}
+	}
 }
 
 // restartRelay has a relay be down from some time until a second after a round.
@@ -161,7 +202,7 @@ func (r *recorder) sweep(promise int, last uint64) {
 	}
 }
 
-// draw registers one draw in the calm, and looks it up in two later steps.
+// draw registers one draw in the calm, and looks it up in some later steps.
 func (r *recorder) draw(step string, first uint64) {
 	at := r.due(first)
 	e := event{sent: at - 10, got: at, code: "ok", round: 30, bytes: 7, note: "the-draw"}
@@ -173,7 +214,7 @@ func (r *recorder) draw(step string, first uint64) {
 		e.num = uint64(at) // its closing time
 		r.add(event{kind: "claim", num: e.num, sent: e.sent, got: e.sent, bytes: e.bytes, note: e.note})
 		record("registered", 0, 0)
-	} else if slices.Contains([]string{"f-die", "afterwards"}, step) {
+	} else if slices.Contains([]string{"f-die", "afterwards", "half-of-the-list-dies", "all-on-old-disks"}, step) {
 		record("http-draw", r.Members, 0)
 		record("find", soundUsers["typescript"], 5)
 	}

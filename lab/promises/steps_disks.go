@@ -22,6 +22,17 @@ func (d *driver) copyDisks(which []int) {
 	d.copied = append(d.copied, which...)
 }
 
+func (d *driver) forgetCopies() {
+	shell("rm -rf " + d.path("old", "node-*"))
+	d.copied = nil
+}
+
+// restoreCopy gives a dead member both its folders back as they were copied.
+func (d *driver) restoreCopy(p *process) {
+	shell(fmt.Sprintf("rm -r %[2]s %[3]s; mv %[1]s/data %[2]s; mv %[1]s/keys %[3]s", d.path("old", p.name),
+		p.data, p.keys))
+}
+
 // comeBack kills servers, changes their disks, and starts them together.
 func (d *driver) comeBack(which []int, promise int, damage func(k int, p *process)) {
 	d.kill(which)
@@ -159,6 +170,29 @@ func (d *driver) loseData() {
 		"block %d, the first to begin after the loss, was not agreed", height)
 }
 
+// restoreAll gives every member the disks that it had in restartInAHalt, as a host that they share might. Only their
+// mirrors keep them from sealing the blocks since then anew, and those are 300 ms away, while their peers are near.
+func (d *driver) restoreAll() {
+	if len(d.copied) != d.Members {
+		missed("there were no copies of all members' disks", 1)
+		return
+	}
+	defer d.keepCommands()()
+	end := span("beyond", 0, "")
+	d.fault(d.numbers(d.Members, len(d.servers)), "cut")
+	for _, p := range d.servers[d.Members:] {
+		defer d.slow(p, "10.1.0.0/16", 300)()
+	}
+	d.comeBack(d.copied, 11, func(_ int, p *process) {
+		d.restoreCopy(p)
+		d.guard(p)
+	})
+	end()
+	d.awaitWell()
+	d.expectBlock(25, "after all disks were restored")
+	d.sweep(11)
+}
+
 // fork tries to have one block sealed twice. While f members are down, the rest seal it. Then f of those go down, and
 // the first f return. Of the others, f collude, which takes only a copy of their own folders. One is restored from a
 // snapshot, and two have empty disks. Member 1 would ask the mirrors, so it is among those that go down.
@@ -182,8 +216,7 @@ func (d *driver) fork() {
 	d.agreed(late[0], height-1, d.heightStart(height))
 	wait(1)
 	d.kill(rest)
-	shell("rm -rf " + d.path("old", "node-*"))
-	d.copied = nil
+	d.forgetCopies()
 	d.copyDisks(restored)
 	tooLate := time.Now().After(d.heightStart(height))
 	d.restart(moving)
@@ -194,9 +227,7 @@ func (d *driver) fork() {
 	}
 	d.kill(append(early, moving...))
 	for _, i := range restored {
-		p := d.servers[i]
-		shell(fmt.Sprintf("rm -r %[2]s %[3]s; mv %[1]s/data %[2]s; mv %[1]s/keys %[3]s", d.path("old", p.name),
-			p.data, p.keys))
+		d.restoreCopy(d.servers[i])
 	}
 	d.restart(slices.Concat(late, restored))
 	// One at a time, so that they make new records before a block can be made.

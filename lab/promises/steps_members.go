@@ -133,3 +133,37 @@ func (d *driver) halt() {
 	d.mend()
 	d.betray(d.mirror(0, 1, 2), "")
 }
+
+// restartInAHalt kills f + 1 members, and so every honest upstream of four mirrors. One of those is restarted, with
+// another mirror and a member, and after 5 s they must serve the past. A small beacon's disks are copied for restoreAll.
+func (d *driver) restartInAHalt() {
+	dead, alive := d.numbers(0, d.f()+1), d.numbers(d.f()+1, d.Members)
+	restarted, end := append(d.mirror(3, 5), alive[0]), span("beyond", 0, "")
+	d.fault(d.mirror(0, 1, 2, 3), "cut")
+	d.kill(dead)
+	ends := []func(){span("outage", 0, "")}
+	if !d.large() {
+		d.pause(alive)
+		d.forgetCopies()
+		d.copyDisks(d.numbers(0, d.Members))
+		d.resume(alive)
+	}
+	wait(6)
+	d.kill(restarted)
+	d.restart(restarted)
+	wait(5)
+	for _, i := range restarted {
+		ends = append(ends, span("restarted", i, ""))
+	}
+	for range 30 {
+		wait(0.1)
+		for _, i := range restarted {
+			d.ask(i, "http-round", 1+d.random.Uint64N(d.newest.Load()), "")
+		}
+	}
+	for _, end := range ends {
+		end()
+	}
+	d.restart(dead)
+	end()
+}

@@ -95,3 +95,19 @@ func (d *driver) waves() {
 		wait(1.5)
 	}
 }
+
+// loseHalf leaves half of every list dead for longer than any read may take. Meanwhile both offices are killed as they
+// sell, and each folder is opened in the other language. Their sales end with this step.
+func (d *driver) loseHalf() {
+	d.kill(d.mirror(0, 3, 4))
+	wait(6)
+	d.killOffices()
+	for k := range d.offices {
+		d.openOffice(k, k == 0)
+	}
+	wait(10)
+	d.restart(d.mirror(0, 3, 4))
+	d.awaitWell()
+	wait(4)
+	d.stopSales()
+}

@@ -8,7 +8,7 @@ import (
 	"syscall"
 )
 
-// In these steps relays fail, and the members and mirrors are well.
+// In these steps relays fail, and the members are well.
 
 // failRelays sends relays a signal. After some seconds it revives them, and waits until they are on time.
 func (d *driver) failRelays(signal syscall.Signal, seconds float64, which ...int) {
@@ -30,6 +30,7 @@ func (d *driver) failRelays(signal syscall.Signal, seconds float64, which ...int
 			wait(seconds)
 			public := d.newest.Load()
 			d.start(p, failoverPromise)
+			go d.probeTiles(len(d.servers) + k)
 			d.awaitRelay(k, public)
 		})
 	}
@@ -87,4 +88,14 @@ func (d *driver) restartRelays() {
 	defer d.slow(d.relays[1], "10.2.0.0/16", relayTrip)()
 	d.failRelays(syscall.SIGKILL, 1, 0, 1)
 	wait(3)
+}
+
+// restartRelaysBesideFaults leaves them the smallest majority: one mirror is dead, and one hangs.
+func (d *driver) restartRelaysBesideFaults() {
+	d.kill(d.mirror(0))
+	d.pause(d.mirror(4))
+	d.failRelays(syscall.SIGKILL, 1, 0, 1)
+	wait(4)
+	d.resume(d.mirror(4))
+	d.restart(d.mirror(0))
 }
