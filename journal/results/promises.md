@@ -5,6 +5,13 @@ Two checks record what clients get while servers fail. [The promise check](#the-
 ## The promise check
 [The promise check](../../lab/README.md#the-promise-check) plays a fixed timetable of faults, and judges what clients got against [the list of promises](../../docs/PROMISES.md).
 
+### With the stronger words, tiles, offices, moves and upgrades
+Nine steps and [13 stronger verdicts](../../lab/README.md#the-stronger-words) were added. No earlier step, limit or seed changed, but two offices and a reader of tiles now run beside all steps.
+
+**A trial on c9d503f3** played the new steps and seven others on three shared cores, with a crowd of 40, and without the check's minimum of cores or its meters. So its times say nothing of the product.
+Clients were up to 83 s late, which broke P30, P32, P33, P35 to P38, P44, P45, P49, P30+, P31+ and P36+. No answer was wrong, and no ticket was lost.
+It was too short for a final tile, or for P56's planted fault. The new steps were then put in another order, which saves one wait for a block.
+
 ### At 12 members, since `bd7d54a`
 Each ran once, on a machine that others used. The check has not been run at 120 members since d04e1be9.
 

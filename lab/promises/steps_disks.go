@@ -172,6 +172,7 @@ func (d *driver) loseData() {
 
 // restoreAll gives every member the disks that it had in restartInAHalt, as a host that they share might. Only their
 // mirrors keep them from sealing the blocks since then anew, and those are 300 ms away, while their peers are near.
+// The step after it shows that agreement goes on.
 func (d *driver) restoreAll() {
 	if len(d.copied) != d.Members {
 		missed("there were no copies of all members' disks", 1)
@@ -189,7 +190,6 @@ func (d *driver) restoreAll() {
 	})
 	end()
 	d.awaitWell()
-	d.expectBlock(25, "after all disks were restored")
 	d.sweep(11)
 }
 

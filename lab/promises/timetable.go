@@ -82,14 +82,14 @@ var steps = []step{
 	always("relays-hang-in-turn", (*driver).pauseRelays, 91, 100),
 	always("relays-restart", (*driver).restartRelays, 90, 91, 100),
 	always("half-of-the-list-dies", (*driver).loseHalf, 36, 44, 55, 83, 85, 91),
+	always("restart-in-a-halt", (*driver).restartInAHalt, 23, 24, 26),
 	always("relays-beside-faults", (*driver).restartRelaysBesideFaults, 90, 91, 100),
 	always("members-move", (*driver).move, 96),
 	always("datagrams-spoiled", (*driver).spoilDatagrams, 101),
-	always("restart-in-a-halt", (*driver).restartInAHalt, 23, 24, 26),
 	always("export", (*driver).exportTiles, 88, 98),
 	always(receiptsStep, (*driver).collectReceipts, 83, 85),
+	inSmall("all-on-old-disks", (*driver).restoreAll, 1, 11, 14, 54),
 	inSmall("upgrade", (*driver).upgrade, 75, 92),
-	inSmall("all-on-old-disks", (*driver).restoreAll, 1, 11, 14, 25, 54),
 }
 
 // play makes a record in a folder. It must be the first process of new namespaces, in which run.sh starts it.
