@@ -12,6 +12,14 @@ Nine steps and [13 stronger verdicts](../../lab/README.md#the-stronger-words) we
 Clients were up to 83 s late, which broke P30, P32, P33, P35 to P38, P44, P45, P49, P30+, P31+ and P36+. No answer was wrong, and no ticket was lost.
 It was too short for a final tile, or for P56's planted fault. The new steps were then put in another order, which saves one wait for a block.
 
+**The whole of `small` ran once on 587aba33,** on ten cores of a machine that others used. Its report ends so:
+
+    kept       79
+    UNSURE      3  P37 P49 P31+
+    NOT TESTED  0
+    BROKEN      0
+    The judge caught 92 planted faults and missed 0. For 1 the record had no place.
+
 ### At 12 members, since `bd7d54a`
 Each ran once, on a machine that others used. The check has not been run at 120 members since d04e1be9.
 
