@@ -29,11 +29,18 @@ export interface Piece {
 
 type Chain = draw.Trust["chain"];
 
-/** A file's JSON objects, which follow one another. As for the command, UTF-16 will do, which Windows' shells write. */
+/** In bytes. Chromium holds no string that is much longer. */
+const MOST_JSON = 500_000_000;
+
+/** As for the command, UTF-16 will do, which Windows' shells write. */
+const decode = (bytes: Uint8Array): string =>
+  new TextDecoder({ "255,254": "utf-16le", "254,255": "utf-16be" }[bytes.subarray(0, 2).join()]).decode(bytes);
+
+const opensAnObject = (file: Uint8Array): boolean => /^\s*\{/.test(decode(file.subarray(0, 1 << 16)));
+
+/** A file's JSON objects, which follow one another. */
 export function objectsIn(file: Uint8Array): string[] {
-  const encoding = { "255,254": "utf-16le", "254,255": "utf-16be" }[file.subarray(0, 2).join()];
-  const decode = (bytes: Uint8Array) => new TextDecoder(encoding).decode(bytes);
-  if (!/^\s*\{/.test(decode(file.subarray(0, 1 << 16)))) return [];
+  if (!opensAnObject(file)) return [];
   const [text, objects] = [decode(file), [] as string[]];
   let [start, depth, isQuoted] = [0, 0, false];
   for (let i = 0; i < text.length; i++) {
@@ -90,6 +97,10 @@ export async function readFiles(report: Report, files: File[]): Promise<Piece[]>
       throw unknown("it was changed or moved after you chose it; remove it, and add it again");
     });
     const bytes = new Uint8Array(buffer);
+    if (bytes.length > MOST_JSON && opensAnObject(bytes)) {
+      report.files[i].state = "failed";
+      throw unknown("it has over 500 MB, which is more than this page can read; the command can check it");
+    }
     pieces.push({
       bytes,
       name: file.name,
