@@ -29,12 +29,16 @@ func TestBlocksKeepUpUnderAFloodOnOneCore(t *testing.T) {
 	playOn(t, 1, "chaos worst-order --members 16 --load 50 --warmup 25s --uplink 100mbit")
 }
 
-func TestTheBriefsLoadLosesNothingOn32Cores(t *testing.T) {
+const briefsLoad = "bench --members 120 --uplink none --lookahead 166s --warmup 14s --read-warmup 4s " +
+	"--mirrors 24 --rate 300000 --waiters 40000 --shipped --clients 8"
+
+func TestTheBriefsLoadLosesNothingOn32Cores(t *testing.T) { playOn(t, 32, briefsLoad+" --rounds 30") }
+
+func TestACrashOfAllMirrorsLosesNothingOn32Cores(t *testing.T) {
 	if known.Bug(t, "KB21", `[1-9]\d* failed`) {
 		return
 	}
-	playOn(t, 32, "bench --members 120 --uplink none --lookahead 166s --warmup 14s --read-warmup 4s --rounds 30 "+
-		"--mirrors 24 --rate 300000 --waiters 40000 --shipped --clients 8")
+	playOn(t, 32, briefsLoad+" --faults crash")
 }
 
 func TestAllOf120SeatsAreReplacedOnTimeOnEightCores(t *testing.T) {

@@ -47,3 +47,35 @@ func TestABacklogThatIsAgreedInSightCountsAsFollowed(t *testing.T) {
 		t.Errorf("it has followed height %d of 110", f.height.Load())
 	}
 }
+
+// Block 100 was begun a minute before the mirror started, and the mirror's clock is two minutes slow.
+func TestASlowClockMakesNoOldBlockCountAsFollowed(t *testing.T) {
+	if known.Bug(t, "ZC1", "it has followed height 100") {
+		return
+	}
+	chain := apitest.Network().Chain
+	shown := schedule.OfCommittee(chain.Newest()).Start(100).Add(-time.Minute)
+	var f followed
+	f.look(chain, 3, false, shown)
+	if f.look(chain, 100, true, shown.Add(time.Second)) {
+		t.Errorf("it has followed height %d, on which it only caught up", f.height.Load())
+	}
+}
+
+func TestAMirrorFollowsOnceItsFastClockIsSetRight(t *testing.T) {
+	if known.Bug(t, "ZC2", "it has followed height 0 of 110") {
+		return
+	}
+	chain := apitest.Network().Chain
+	times := schedule.OfCommittee(chain.Newest())
+	var f followed
+	f.look(chain, 100, true, times.Start(101).Add(2*time.Hour))
+	for height := uint64(101); height <= 110; height++ {
+		for now := times.Start(height); now.Before(times.Start(height + 1)); now = now.Add(time.Second) {
+			f.look(chain, height, true, now)
+		}
+	}
+	if f.height.Load() != 110 {
+		t.Errorf("it has followed height %d of 110", f.height.Load())
+	}
+}

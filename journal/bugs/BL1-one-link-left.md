@@ -14,3 +14,5 @@ The test is one seed, so any change to the members' messages may call for anothe
 
 **A tester then showed the halt on real processes** (NR5). Six of seven members could reach only the seventh. One more block came, and then none in 120 s. The runbook had said that one member with links to a quorum was enough,
 which has been untrue since fetched blocks have needed a hearing. It now says what is needed, and the bug stays open.
+
+**A later trial, not shipped.** Needing only one confirmation, by the clock, did not cure it.

@@ -24,3 +24,5 @@ The change would hand thieves old links, which they now get only if a hearing ha
 | Leave out f − 1 | It was [tried before](../attacking-pieces-and-sorters.md), and let the thieves of two committees add up. |
 | Count a moved peer in full over an old link, or while the clock says that no key has leaked | By reading, either does the same to a frozen member. |
 | Let the operator key sign a move, which would then count as listed | It is left to try, and needs a new message and a new step for operators. |
+
+**A later trial, not shipped.** Trusting the clock passed the test, but a frozen member then took a forged handover.

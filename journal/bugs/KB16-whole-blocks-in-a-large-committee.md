@@ -10,3 +10,5 @@
 A member that is only slow or silent does not count, as `TestANewChainBeginsOnAnOlderProtocolOnlyIfAnHonestMemberAsks` shows.
 
 **What was weighed.** Nothing was built. Room for a block from every seat would make [LB3](LB3-memory-among-300.md) worse. Ranking makers by their places would keep the link open, but such a committee's schedule has no time to send a whole block to all anyway.
+
+**A later trial, not shipped.** Keeping the newest messages passed the test. The test of what that might break crashed, so nothing is settled.

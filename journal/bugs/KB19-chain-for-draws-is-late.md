@@ -8,3 +8,5 @@
 
 **Why it stays.** A draw waits for the lookahead, so one that outlasts 39 proposers would make this chain as slow as the beacon. Letting a claim count for a sealed round would let colluders choose the result.
 Nothing was built. The manual promises no round every 5 s for this chain.
+
+**A later trial, not shipped.** Skipping a proposer to which there is no link passed the test with dead members. Silent colluders would remain, and it was not simulated.

@@ -1,6 +1,6 @@
 # KB21: The brief's own load loses reads and deliveries
 
-**State:** fixed in part. **Found by:** a tester. **Tests:** those in the table of causes. `TestTheBriefsLoadLosesNothingOn32Cores` is expected to fail, and needs `-crowded`.
+**State:** fixed in part. **Found by:** a tester. **Tests:** those in the table of causes. `TestTheBriefsLoadLosesNothingOn32Cores` needs `-crowded`, as does `TestACrashOfAllMirrorsLosesNothingOn32Cores`, which is expected to fail.
 
 **How it showed.** At bd7d54a, on 32 idle cores, six runs of six broke a promise (P27, P30, P35). No answer was wrong.
 
@@ -37,7 +37,7 @@ Run 4 lost 40,880 while only 269 tries took over 250 ms or failed. Such reads st
 A mirror refuses no small read, since that would cost as much as the answer, and bring a second request elsewhere.
 
 ## At full size
-These are all the runs of the first command since the fixes, on 32 idle cores, with the load as it was at bd7d54a. No answer was wrong, and no read was refused. Every lost read was one that the load never sent.
+These runs of the first command followed the fixes, on 32 idle cores, with the load as it was at bd7d54a. No answer was wrong, and no read was refused. Every lost read was one that the load never sent.
 
 | mirrors | cores busy | deliveries missed | reads lost | real clients' longest gap; worst lag |
 | --- | --- | --- | --- | --- |
@@ -47,6 +47,29 @@ These are all the runs of the first command since the fixes, on 32 idle cores, w
 
 After that crash, every waiter was on time only after 15.5 s. On 24 mirrors, the cores are full before any fault, and the waiters were still making their 320,000 handshakes in the measured rounds.
 That is over twenty times as many missed deliveries as at bd7d54a, for no known cause. Fixes 1 to 6 are probably not it: one run without them missed 229,338 and lost 10,629,101 reads, though the host took a tenth of its cores.
+
+### On 24 mirrors, the crowd began 40 s late
+We sampled cores and connections every 2 s. The load appeared only as the measured rounds began, though its crowd is meant to arrive over the 40 s before.
+The bench made its 192 verifying clients one after another, each with a chain of its own to parse. They are now made side by side. An independent review found that this eases neither the load as specified nor a limit.
+
+| code, one run each | deliveries missed | reads lost | the host took |
+| --- | --- | --- | --- |
+| bd7d54a | 23,085 | 12,932,007 | 14% |
+| f2656505 | 6,097 | 7,629,245 | 5% |
+| the same product, with the crowd on time | 0 | 0 | 2% |
+
+These runs show no regression, and **the gain is not the product's.** The first two show what happens if 40,000 clients start at once under all the reads. Nothing yet fails a run whose crowd begins late.
+
+### After a crash, surplus hellos fill the queues
+The machine makes about 19,000 handshakes a second. A client needs one, but has begun up to eight when that is done. In a trial, a client that had lost all feeds took back its other hellos once it had a round.
+Old and new ran in turn on 32 idle cores, with `--faults crash`. P32 allows 5 s.
+
+| | from half of the mirrors being on time until every waiter was | reads lost, in millions |
+| --- | --- | --- |
+| as shipped | 9.7; 7.7; 8.5 s (and 9.5 in a run apart) | 4.3; 2.3; 3.0 (3.3) |
+| the trial | 3.5; 4.4; **5.7** s | 1.4; 2.3; 3.2 |
+
+**The trial is not shipped.** It was built only in `internal/feeds` and in the load, which it would have made lighter than real clients. Those must not take back a dial that a hearing needs.
 
 ## The runs to scale
 Each is the command above on six cores of a machine that others used, with `--members 4 --epochs-per-block 30 --lookahead 166s`, and with 8 to 15 rounds and `--clients 2` unless it says otherwise.
@@ -108,7 +131,7 @@ Fix 4 gains nothing where mirrors share their cores with the load, and may cost 
 **The cost.** Reads wait longer on full cores, and after a start. A stranger with 600 networks can now take the second streams of a mirror of 38,000 places, which took up to 7,600 (calculated).
 
 **What is left.**
-- On 24 mirrors the load still fails, and five have been run only once.
-- A crash on cores that were full already leaves no slack: one run of two missed P32 by 0.4 s. Clients finish all their hurried handshakes, though they need only one. Taking the others back was not tried.
+- Five mirrors and 24 have each passed only one run.
+- A crash on cores that were full already leaves no slack: one run of two missed P32 by 0.4 s. Clients finish all their hurried handshakes, though they need only one.
 - A hello that gets no turn is dropped after 2 to 3 s, and not at once. That is probably what failed the 57,099 reads of run 9 that had been given a connection. A read that must be rendered still waits up to 2 s for its refusal.
 - [UP1](UP1-second-stream-late.md) was not played again. Second streams that have no rank get no pause of reads.

@@ -7,3 +7,5 @@
 **Cause.** A claim costs nothing, and a maker cannot tell one stranger's many keys from many organisers.
 
 **What is left to try.** Nothing has been tried. A claim that has waited for longer could go first, though a stranger's can wait too.
+
+**A later trial, not shipped.** Ranking claims by how many seats offer them passed the test, but an adapted flood beat it.

@@ -35,3 +35,5 @@ In the next run all 8 sets of old keys were erased in time, but the scenario fai
 
 A second tester played the first case again on real processes. A second name at the member's own address, or at a thief's, erased nothing, where the old program erased the keys in the first of those cases. A third machine still had them
 erased. That tester found the two changed tests as strict as before. On cores with room, `handover-wipe`, `handover-amnesia` and `renew-all` then passed.
+
+**A later trial, not shipped.** Before erasing, a member encrypted its seed to its operator's key. The keys then outlasted the forgery in a unit test, though the member was still fooled. That file and the operator key together would give the old keys, which weakens P63. It was not simulated.

@@ -8,3 +8,5 @@
 With blocks of a minute, as among 120 members, the rounding fits.
 
 **What was weighed.** Leaving fewer blocks would let a slow block make the plan late, which its checkers show for good. Finer closing times need a new form of ID. Neither was built.
+
+**A later trial, not shipped.** Of three settings, only the one with no time to publish passed, and that brings PG10 back.

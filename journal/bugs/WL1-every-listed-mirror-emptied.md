@@ -14,3 +14,5 @@
 | Never count a mirror that has followed nothing | The members see just what they would after a power cut that emptied those mirrors, or in the first backlog of a late chain. Those would then halt until each operator acts, as in [UP3](UP3-second-halt-waits-for-a-dead-mirror.md). |
 
 The second is the one to try, since a halt is better than two values. It needs a safe way out of that halt, and today the only one is `risk-old-disks`.
+
+**A later trial, not shipped.** A member voted only if its record had reached the newest block and a mirror had followed about as far as it had; or if f + 1 peers were past the guard; or if its operator confirmed the height. By reading, a shutdown with the mirrors first would then halt the beacon. Its runs of this bug never got as far as the fault, and it was not simulated.

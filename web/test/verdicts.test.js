@@ -87,6 +87,20 @@ describe("a verdict", { timeout: 300_000, concurrency: 4 }, () => {
     }),
   );
 
+  test("is not red for receipts that are too large to read", async (t) => {
+    const { plan } = await hold(NAMES.join("\n"));
+    const page = await open(t, browser, url);
+    await page.evaluate((text) => {
+      const dataTransfer = new DataTransfer();
+      dataTransfer.items.add(new File([text], "plan.json"));
+      const lines = new Blob([`${text}\n`.repeat(Math.ceil(1e6 / text.length))]);
+      dataTransfer.items.add(new File(Array(540).fill(lines), "receipts.jsonl"));
+      document.body.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true }));
+    }, JSON.stringify(plan));
+    await sees(page, "#verdict", "more than this page can read");
+    assert.equal(await page.locator("#verdict .bad").count(), 0);
+  });
+
   test("is printed with the ID on each sheet of a bracket of long names", async (t) => {
     const teams = Array.from({ length: 64 }, (_, i) => `Northumberland Wanderers Athletic Reserves ${i}`);
     const { plan, linkWith } = await hold(teams.join("\n"), "text", { method: "bracket", title: "County cup" });
