@@ -83,9 +83,15 @@ paths:
               schema: {type: string, pattern: "^[0-9]+ms$"}
             Tallyglass-Followed:
               description: |
-                Comes with a mirror's answer to `held`. It is the newest height that was agreed while that mirror
-                was in touch with the beacon, or 0. A member that starts does not take a mirror's word for where
-                the chain ends if the mirror has only caught up to there.
+                Comes with a mirror's answer to `held`, and with its refusal. It is the newest height that the mirror
+                has held while its pin, or over half of its upstreams, gave that height in this header or the next.
+                It is 0 if there is none, and 1 if the mirror cannot know. A member that starts does not take a
+                mirror's word for where the chain ends if the mirror has only caught up to there.
+              schema: {type: string, pattern: "^[0-9]+$"}
+            Tallyglass-Decided:
+              description: |
+                Takes the place of `Tallyglass-Followed` at a member. It is the newest height that the member has
+                seen decided since its start, while it could vote, or 0.
               schema: {type: string, pattern: "^[0-9]+$"}
           content:
             application/json:

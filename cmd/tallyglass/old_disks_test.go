@@ -12,7 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
 )
 
 // All four members go back to snapshots, while their mirror is out of reach for longer than they wait for a second one.
@@ -42,6 +44,14 @@ func TestRestoredMembersDoNotVoteWhileTheirMirrorIsDown(t *testing.T) {
 	for _, s := range b.sites {
 		argv = append(argv, "--upstream", "http://"+s.http)
 	}
+	// A mirror that had seen no block agreed could not tell the coming restart from the restore after it.
+	first := start(b.ctx, t, argv...)
+	until(b.ctx, t, "the mirror follows", func() bool {
+		followed := apitest.Get("http://" + address + "/v1/rounds/latest?held=true").Header.Get(api.FollowedHeader)
+		return followed != "" && followed != "0"
+	})
+	first.Process.Kill()
+	first.Wait()
 	restartAll("cp -a keys data ..; tallyglass setup member --restore-from " + front.URL)
 	later := b.awaitView(ann, "a view", func(status.Report) bool { return true }).SealedRound + 24
 	start(b.ctx, t, argv...) // which must answer though no member votes yet

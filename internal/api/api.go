@@ -41,6 +41,10 @@ const (
 
 	// FollowedHeader comes with the newest round that a mirror holds, and gives [Config.Followed].
 	FollowedHeader = "Tallyglass-Followed"
+	// DecidedHeader takes its place at a member, and gives [Config.Decided].
+	DecidedHeader = "Tallyglass-Decided"
+	// FollowedUnknown is the followed height of a server that cannot say. It vouches for no block.
+	FollowedUnknown = 1
 
 	// LeasePortHeader comes with a compact stream, and gives [Config.LeasePort].
 	LeasePortHeader = "Tallyglass-Lease-Port"
@@ -76,7 +80,9 @@ type Config struct {
 	NewsAge func() time.Duration
 	// Proved is the newest round that an upstream has proved to this mirror. It is out, whatever the clock says.
 	Proved func() uint64
-	// Followed is the newest height that was agreed while this mirror was in touch with the beacon, or 0.
+	// Decided is the newest height that this member has seen decided since its start, while it could vote, or 0.
+	Decided func() uint64
+	// Followed is the newest height that this mirror has held on such members' word, or 0.
 	Followed func() uint64
 
 	// Past is for a relay, whose store lacks it.

@@ -32,13 +32,10 @@ func (s *server) getRound(req *request) error {
 	if err != nil {
 		return err
 	}
-	binary, caching := req.wantsBinary(), req.caching(final && s.keepsCertificate(number))
+	binary, caching := req.wantsBinary(), req.caching(final && s.keepsCertificate(number))+s.followedLine(req)
 	if number <= s.Store.Head().Round {
 		if !final && s.NewsAge != nil && !OnTime(s.Chain, number, s.Now()) {
 			caching += fmt.Sprintf("%s: %dms\r\n", NewsAgeHeader, s.NewsAge().Milliseconds())
-		}
-		if req.query.held && s.Followed != nil {
-			caching += fmt.Sprintf("%s: %d\r\n", FollowedHeader, s.Followed())
 		}
 		return s.sendRound(req, number, binary, caching)
 	}
@@ -59,6 +56,17 @@ func (s *server) getRound(req *request) error {
 		return s.problemOf(s.sendRound(req, number, binary, caching))
 	})
 	return nil
+}
+
+// followedLine comes with refusals too, since blocks are agreed before the first round is out.
+func (s *server) followedLine(req *request) string {
+	switch {
+	case req.query.held && s.Followed != nil:
+		return fmt.Sprintf("%s: %d\r\n", FollowedHeader, s.Followed())
+	case req.query.held && s.Decided != nil:
+		return fmt.Sprintf("%s: %d\r\n", DecidedHeader, s.Decided())
+	}
+	return ""
 }
 
 func (s *server) sendRound(req *request, number uint64, binary bool, caching string) error {
@@ -94,10 +102,12 @@ func (s *server) resolve(req *request) (number uint64, final bool, err error) {
 	}
 	if !ready() {
 		refusal := *errCatchingUp // a reader can still tell from that round how stale the beacon looks
-		refusal.More = map[string]any{"held": s.Store.Head().Round}
+		refusal.More, refusal.Headers = map[string]any{"held": s.Store.Head().Round}, s.followedLine(req)
 		return 0, false, &refusal
 	} else if req.query.held && s.Store.Head().Round == 0 {
-		return 0, false, errNoneHeld
+		refusal := *errNoneHeld
+		refusal.Headers = s.followedLine(req)
+		return 0, false, &refusal
 	}
 	return max(1, s.Store.Head().Round), false, nil
 }

@@ -3,8 +3,10 @@ package fetch
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
@@ -13,8 +15,8 @@ import (
 const serversWait = 20 * time.Second
 
 // Behind reports whether a member's servers have shown that a height is decided, or may yet. It is true until one
-// has answered that has followed the chain to its end, or all have caught up. Call it once the member hears its peers,
-// since its network may be down until then.
+// has answered that has followed the chain to its end, or all have caught up and not all are blank. Call it once the
+// member hears its peers, since its network may be down until then.
 //
 // If a quorum's disks are all restored by accident, no member is left to tell them so. They would
 // decide old heights again in less time than it takes to fetch the newest block from a mirror.
@@ -32,7 +34,9 @@ func (f *Fetcher) Behind(height uint64) bool {
 // have answered. A newcomer calls it before it has a seat, so that its first height need not wait.
 func (f *Fetcher) HearsPeers() (heardAll bool) {
 	counting := int(f.copied.Load())
-	heardAll = counting+int(f.lagging.Load()) >= len(f.Servers)
+	telling := counting + int(f.lagging.Load())
+	blanks := int(f.blanks.Load())
+	heardAll = telling+blanks >= len(f.Servers) && (telling > 0 || blanks == 0)
 	if (counting == 0 && !heardAll) || f.waitBegan.Load() == nil {
 		f.waitBegan.Store(new(time.Now()))
 	}
@@ -44,18 +48,30 @@ type standing int
 
 const (
 	unheard standing = iota // it has failed, is catching up, or knows of more than it shows
+	blank                   // it has followed nothing, and so may only echo restored members
 	lagging                 // it counts only together with all the others
 	level                   // it has followed the chain to its end
 )
 
+// promote counts a server under a better standing than it had. [Fetcher.HearsPeers] reads the counts from the best
+// down, and so never counts a server twice.
+func (f *Fetcher) promote(from, to standing) {
+	counts := [...]*atomic.Int32{blank: &f.blanks, lagging: &f.lagging, level: &f.copied}
+	if from != unheard {
+		counts[from].Add(-1)
+	}
+	counts[to].Add(1)
+}
+
 // copyAndWeigh is [Fetcher.CopyNewest], and also returns the server's standing. A mirror that has only caught up may
-// have done so from restored members, so it must have been in touch while the newest block was agreed, or the one
+// have done so from restored members, so it must have followed the newest block, or the one
 // before: the last may have been on its way when all lost power. One that followed a later block has lost its store.
 func (f *Fetcher) copyAndWeigh(ctx context.Context, s *upstream.Server) (standing, error) {
 	if f.Member == nil {
 		return level, f.CopyNewest(ctx, s)
 	}
-	followed, failure := s.Followed(ctx, f.Chain) // first, so that the copy is of a server that has caught up
+	// This comes first, so that the copy is of a server that has caught up.
+	followed, failure := s.Followed(ctx, f.Chain, api.FollowedHeader)
 	refusal, refused := errors.AsType[*upstream.Refusal](failure)
 	holdsNone := refused && refusal.NotYet
 	if err := f.CopyNewest(ctx, s); err != nil || (failure != nil && !refused) {
@@ -64,8 +80,10 @@ func (f *Fetcher) copyAndWeigh(ctx context.Context, s *upstream.Server) (standin
 	switch known := f.knownHeight(); {
 	case known < followed, refused && !holdsNone && known > 1: // before the first seal, none can catch up
 		return unheard, nil
-	case followed > 0 && known <= followed+1, holdsNone && f.Hearings.Now().Before(f.Chain.Due(1)):
+	case followed > api.FollowedUnknown && known <= followed+1, holdsNone && f.Hearings.Now().Before(f.Chain.Due(1)):
 		return level, nil
+	case followed == 0 && f.Store.Head().Round > 0: // on a chain that has yet to begin, there was nothing to follow
+		return blank, nil
 	}
 	return lagging, nil
 }

@@ -194,25 +194,52 @@ func TestAMirrorThatKnowsOfALaterBlockHasNotAnswered(t *testing.T) {
 	}
 }
 
-// The mirror was emptied, and may have copied restored members.
+// An emptied mirror may have copied restored members. So it ends no wait, but nor does it keep another from ending one.
 func TestAMirrorThatHasFollowedNothingHasNotAnswered(t *testing.T) {
-	if known.Bug(t, "WL1", "a member that lists only this mirror votes") {
-		return
+	for _, c := range []struct {
+		followed [2]uint64
+		votes    bool
+	}{{[2]uint64{0, 0}, false}, {[2]uint64{0, 2}, true}, {[2]uint64{api.FollowedUnknown, 0}, true}} {
+		var mirrors []*apitest.Server
+		for _, height := range c.followed {
+			mirror := apitest.Start(t, func(c *api.Config) { c.Followed = func() uint64 { return height } })
+			mirror.Open(16)
+			mirrors = append(mirrors, mirror)
+		}
+		f := listing(t, mirrors...)
+		for _, s := range f.Servers {
+			f.promote(unheard, chaintest.Must(f.copyAndWeigh(t.Context(), s)))
+		}
+		if f.Behind(6) == c.votes {
+			t.Errorf("its mirrors have followed heights %v, and it votes: %v", c.followed, !c.votes)
+		}
 	}
+}
+
+func TestAMirrorOfAChainWithNoRoundNeedHaveFollowedNothing(t *testing.T) {
 	mirror := apitest.Start(t, func(c *api.Config) { c.Followed = func() uint64 { return 0 } })
-	if mirror.Open(16); standingOf(t, mirror, 5) != unheard {
-		t.Error("a member that lists only this mirror votes")
+	if mirror.SetClock(apitest.Network().Due(16)); standingOf(t, mirror, 0) != lagging {
+		t.Error("a chain that starts late never begins")
 	}
 }
 
 func standingOf(t *testing.T, mirror *apitest.Server, height uint64) standing {
+	f := listing(t, mirror)
+	f.Expect(height)
+	return chaintest.Must(f.copyAndWeigh(t.Context(), f.Servers[0]))
+}
+
+// listing returns the fetcher of a member with an empty store. It is not running.
+func listing(t *testing.T, mirrors ...*apitest.Server) *Fetcher {
 	chain := apitest.Network().AtGenesis()
 	s := chaintest.Must(store.OpenMember(t.TempDir(), t.TempDir(), chain, apitest.Quiet))
-	defer s.Close()
-	servers := []*upstream.Server{chaintest.Must(upstream.New(mirror.URL))}
+	t.Cleanup(func() { s.Close() })
+	var servers []*upstream.Server
+	for _, mirror := range mirrors {
+		servers = append(servers, chaintest.Must(upstream.New(mirror.URL)))
+	}
 	f := New(Config{Chain: chain, Store: s, Servers: servers, Member: idleMember{}, Log: apitest.Quiet})
-	defer f.Hearings.Close()
-	f.Hearings.Now = mirror.Now
-	f.Expect(height)
-	return chaintest.Must(f.copyAndWeigh(t.Context(), servers[0]))
+	t.Cleanup(f.Hearings.Close)
+	f.Hearings.Now = mirrors[0].Now
+	return f
 }

@@ -84,6 +84,7 @@ type Fetcher struct {
 	waitBegan atomic.Pointer[time.Time] // nil until [Fetcher.Behind] is called
 	copied    atomic.Int32              // counts the servers whose newest state [Fetcher.Follow] has copied
 	lagging   atomic.Int32              // and those that have answered it without having followed the chain to its end
+	blanks    atomic.Int32              // and those that have followed nothing
 
 	urgentWrites, pastWrites [history.Parts]sync.Mutex
 

@@ -149,7 +149,7 @@ func (f *Fetcher) follow(ctx context.Context, observe func(*upstream.Server, err
 	for _, s := range f.Servers {
 		group.Go(func() error {
 			backoff := delay.Backoff{Min: upstream.MinPause, Max: outageWait}
-			var lags int32
+			best := unheard
 			for {
 				worth, err := f.copyAndWeigh(ctx, s)
 				if errors.As(err, new(history.StoreError)) {
@@ -158,15 +158,11 @@ func (f *Fetcher) follow(ctx context.Context, observe func(*upstream.Server, err
 					f.Failed(s, err)
 				}
 				observe(s, err)
-				if err == nil && worth == level {
-					f.lagging.Add(-lags)
-					f.copied.Add(1)
-					return nil
-				} else if worth == lagging {
-					f.lagging.Add(1 - lags)
-					lags = 1
+				if err == nil && worth > best {
+					f.promote(best, worth)
+					best = worth
 				}
-				if !delay.Sleep(ctx, f.retryAfter(backoff.Next())) {
+				if best == level || !delay.Sleep(ctx, f.retryAfter(backoff.Next())) {
 					return nil
 				}
 			}

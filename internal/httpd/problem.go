@@ -9,10 +9,11 @@ import (
 
 // A Problem is a refusal, served as in RFC 9457.
 type Problem struct {
-	Status int
-	Detail string
-	Retry  time.Duration  // 0 if asking again cannot help
-	More   map[string]any // other members of the document
+	Status  int
+	Detail  string
+	Retry   time.Duration  // 0 if asking again cannot help
+	More    map[string]any // other members of the document
+	Headers string         // other lines of the head, each with its CRLF
 }
 
 // Refuse returns a problem that asking again cannot mend.
@@ -51,12 +52,12 @@ func (p *Problem) body() []byte {
 }
 
 func (c *Conn) refuse(p *Problem) {
-	body, headers := p.body(), ""
+	body, headers := p.body(), p.Headers
 	if p.Retry > 0 {
 		seconds := max(1, p.Retry/time.Second) // rounded down, so that an obedient client is never late
-		headers = fmt.Sprintf("Retry-After: %d\r\nAccess-Control-Expose-Headers: Retry-After\r\n", seconds)
+		headers += fmt.Sprintf("Retry-After: %d\r\nAccess-Control-Expose-Headers: Retry-After\r\n", seconds)
 	} else if p == errMethod {
-		headers = "Allow: " + methods + "\r\n"
+		headers += "Allow: " + methods + "\r\n"
 	}
 	c.Reply(p.Status, body, CacheNever, Content("application/problem+json", len(body)), headers)
 }

@@ -2,64 +2,96 @@ package mirror
 
 import (
 	"context"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/schedule"
-	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
-// followed is the newest height that was agreed while the mirror was in touch with the beacon. What it has caught up on
-// since then may have come from members on old disks, and so says nothing of where the chain ends.
+// followed is the newest height that the mirror holds, and that its pin or over half of its upstreams have followed,
+// or have seen decided if they are members. A member forgets that at each start, and then waits for its mirrors.
+// So the blocks of members on old disks never count, whatever any clock shows.
 type followed struct {
 	height atomic.Uint64
 
-	inTouchSince, lookedAt time.Time
+	mu    sync.Mutex
+	words map[string]uint64 // what each upstream has last said, by URL
 }
 
-// look reports whether the height has risen. A long gap between two looks is a pause of the process.
-func (f *followed) look(c *spec.Chain, certified uint64, caughtUp bool, now time.Time) bool {
-	if !caughtUp || now.Sub(f.lookedAt) > 2*watchEvery {
-		f.inTouchSince = now
+// parseFollowed reads the mirror's file. Without a sound one, only an empty store shows that nothing was followed.
+func parseFollowed(file []byte, certified uint64) uint64 {
+	data, damage := durable.StripChecksum(file)
+	if damage != nil {
+		return min(certified, api.FollowedUnknown)
 	}
-	f.lookedAt = now
-	if certified <= f.height.Load() ||
-		!schedule.OfCommittee(c.CommitteeOfHeight(certified)).Start(certified).After(f.inTouchSince) {
-		return false
-	}
-	f.height.Store(certified)
-	return true
+	height, _ := strconv.ParseUint(string(data), 10, 64) // the checksum has vouched for it
+	return height
 }
 
 func (c Config) followedPath() string { return filepath.Join(c.Dir, "followed") }
 
-// loadFollowed takes a missing or damaged file for height 0, which only makes members more careful.
-func (m *mirror) loadFollowed() error {
-	file, err := durable.ReadDispensable(m.followedPath())
-	if data, damage := durable.StripChecksum(file); damage == nil {
-		height, _ := strconv.ParseUint(string(data), 10, 64) // the checksum has vouched for it
-		m.followed.height.Store(height)
+func (m *mirror) saveFollowed() {
+	if m.isRelay() {
+		return
 	}
-	return err
+	if err := durable.Save(m.followedPath(), strconv.AppendUint(nil, m.followed.height.Load(), 10)); err != nil {
+		m.Log.Warn("the height that this mirror has followed cannot be saved; check the disk", "error", err)
+	}
 }
 
-// keepFollowed keeps the followed height, in the folder too.
-func (m *mirror) keepFollowed(ctx context.Context) {
+// noteFollowed takes an upstream's word. While the upstreams know of a block that the store lacks, nothing counts.
+func (m *mirror) noteFollowed(u *source, word uint64) {
+	f := &m.followed
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.words[u.URL] = word
+	height := f.words[m.Pinned]
+	for below, word := range slices.Sorted(maps.Values(f.words)) {
+		if m.isMajority(len(f.words) - below) {
+			height = max(height, word)
+		}
+	}
+	if height > f.height.Load() && height <= m.store.Head().Certified {
+		f.height.Store(height)
+		m.saveFollowed()
+	}
+}
+
+// askFollowed asks an upstream what it has followed, whenever the store holds a later block than the mirror has.
+func (m *mirror) askFollowed(ctx context.Context, u *source) {
+	var word uint64
 	for ctx.Err() == nil {
 		head := m.store.Head()
-		now := m.Now().Round(0) // the monotonic clock stops while a machine sleeps
-		if m.followed.look(m.Chain, head.Certified, m.caughtUp(), now) && !m.isRelay() {
-			if err := durable.Save(m.followedPath(), strconv.AppendUint(nil, head.Certified, 10)); err != nil {
-				m.Log.Warn("the height that this mirror has followed cannot be saved; check the disk", "error", err)
+		m.noteFollowed(u, word) // its block may have come since
+		var again <-chan time.Time
+		if m.followed.height.Load() < head.Certified {
+			said, err := u.Followed(ctx, m.Chain, api.FollowedHeader, api.DecidedHeader)
+			if err == nil || said > 0 { // the other fetches report an upstream that fails
+				word = said
+				m.noteFollowed(u, word)
+			}
+			if word != api.FollowedUnknown {
+				again = time.After(maxPause)
 			}
 		}
+		m.awaitBlock(ctx, head.Certified+1, again)
+	}
+}
+
+func (m *mirror) awaitBlock(ctx context.Context, height uint64, giveUp <-chan time.Time) {
+	for head := m.store.Head(); head.Certified < height; head = m.store.Head() {
 		select {
 		case <-head.Changed:
-		case <-time.After(watchEvery):
+		case <-giveUp:
+			return
 		case <-ctx.Done():
+			return
 		}
 	}
 }

@@ -1,81 +1,155 @@
-package mirror
+package mirror_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
-func TestOnlyABlockThatWasBegunInSightCountsAsFollowed(t *testing.T) {
-	const height = 100
-	chain := apitest.Network().Chain
-	begun := schedule.OfCommittee(chain.Newest()).Start(height)
-	for name, c := range map[string]struct {
-		started, looked, arrived time.Duration // after the block was begun
-		caughtUp, counts         bool
-	}{
-		"in touch":      {-time.Second, time.Second, 2 * time.Second, true, true},
-		"started later": {time.Second, 2 * time.Second, 3 * time.Second, true, false},
-		"cut off":       {-time.Second, time.Second, 2 * time.Second, false, false},
-		"paused":        {-2 * time.Second, -time.Second, time.Minute, true, false},
-	} {
-		var f followed
-		f.look(chain, 0, true, begun.Add(c.started))
-		f.look(chain, 0, c.caughtUp, begun.Add(c.looked))
-		if f.look(chain, height, true, begun.Add(c.arrived)); (f.height.Load() == height) != c.counts {
-			t.Errorf("%s: it has followed height %d", name, f.height.Load())
-		}
+func (m running) followed() string {
+	return apitest.Get(m.url + "/v1/rounds/latest?held=true").Header.Get(api.FollowedHeader)
+}
+
+func (m running) awaitFollowed(height uint64) {
+	m.t.Helper()
+	apitest.Eventually(m.t, fmt.Sprint("it has followed block ", height), func() bool {
+		return m.followed() == fmt.Sprint(height)
+	})
+}
+
+// A voter stands in for a member, which says what it has seen decided.
+type voter struct {
+	*apitest.Server
+	followed, asked atomic.Uint64
+}
+
+func newVoter(t *testing.T, round, followed uint64) *voter {
+	v := new(voter)
+	v.followed.Store(followed)
+	v.Server = apitest.Start(t, func(c *api.Config) {
+		c.Decided = func() uint64 { v.asked.Add(1); return v.followed.Load() }
+	})
+	if round > 0 {
+		v.Open(round)
+	}
+	return v
+}
+
+// wantStill checks what a mirror has followed, once it has had time to ask an upstream again.
+func (m running) wantStill(height string, v *voter) {
+	m.t.Helper()
+	asked := v.asked.Load()
+	apitest.Eventually(m.t, "it asks again", func() bool { return v.asked.Load() >= asked+2 })
+	if got := m.followed(); got != height {
+		m.t.Errorf("it says that it has followed height %q, and not %s", got, height)
 	}
 }
 
-// The beacon has halted for a minute, and the mirror is in touch again before the next block is agreed.
-func TestABacklogThatIsAgreedInSightCountsAsFollowed(t *testing.T) {
-	if known.Bug(t, "UP3", "it has followed height 100 of 110") {
-		return
-	}
-	chain := apitest.Network().Chain
-	back := schedule.OfCommittee(chain.Newest()).Start(110).Add(time.Minute)
-	var f followed
-	f.height.Store(100)
-	for i := range uint64(11) {
-		f.look(chain, 100+i, true, back.Add(time.Duration(i)*time.Second))
-	}
-	if f.height.Load() != 110 {
-		t.Errorf("it has followed height %d of 110", f.height.Load())
+// The member may be on an old disk, so the mirror vouches only for what it then sees agreed. A restart changes neither.
+func TestAnEmptyMirrorHasFollowedNothingThatItCaughtUpOn(t *testing.T) {
+	node, dir := newVoter(t, 16, 0), t.TempDir()
+	node.SetClock(net.Due(10_000))
+	for range 2 {
+		m := start(t, config(dir, node.Now, node.URL))
+		m.matches(16)
+		m.wantStill("0", node)
+		m.stop()
 	}
 }
 
-// Block 100 was begun a minute before the mirror started, and the mirror's clock is two minutes slow.
+// The restored member then gets later blocks from another, whose snapshot is younger.
 func TestASlowClockMakesNoOldBlockCountAsFollowed(t *testing.T) {
-	if known.Bug(t, "ZC1", "it has followed height 100") {
-		return
-	}
-	chain := apitest.Network().Chain
-	shown := schedule.OfCommittee(chain.Newest()).Start(100).Add(-time.Minute)
-	var f followed
-	f.look(chain, 3, false, shown)
-	if f.look(chain, 100, true, shown.Add(time.Second)) {
-		t.Errorf("it has followed height %d, on which it only caught up", f.height.Load())
-	}
+	node := newVoter(t, 4, 0)
+	early := net.Due(0).Add(-time.Hour) // before any block is begun
+	m := start(t, config(t.TempDir(), func() time.Time { return early }, node.URL))
+	m.matches(4)
+	node.Open(16)
+	m.matches(16)
+	m.wantStill("0", node)
 }
 
 func TestAMirrorFollowsOnceItsFastClockIsSetRight(t *testing.T) {
-	if known.Bug(t, "ZC2", "it has followed height 0 of 110") {
-		return
+	node := newVoter(t, 4, 0)
+	var ahead atomic.Int64
+	ahead.Store(int64(2 * time.Hour))
+	m := start(t, config(t.TempDir(), func() time.Time { return node.Now().Add(time.Duration(ahead.Load())) }, node.URL))
+	m.matches(4)
+	ahead.Store(0)
+	node.followed.Store(5)
+	node.Open(16)
+	m.awaitFollowed(5)
+}
+
+func TestABacklogThatIsAgreedInSightCountsAsFollowed(t *testing.T) {
+	node := newVoter(t, 4, 0)
+	m := start(t, config(t.TempDir(), func() time.Time { return net.Due(10_000) }, node.URL))
+	m.matches(4)
+	node.followed.Store(5)
+	node.Open(16)
+	m.awaitFollowed(5)
+}
+
+func TestAMirrorRemembersWhatItHasFollowed(t *testing.T) {
+	node, dir := newVoter(t, 8, 3), t.TempDir()
+	m := start(t, config(dir, node.Now, node.URL))
+	m.awaitFollowed(3)
+	m.stop()
+	node.followed.Store(0)
+	node.Open(16)
+	m = start(t, config(dir, node.Now, node.URL))
+	m.matches(16)
+	m.wantStill("3", node)
+}
+
+// Otherwise a power cut before the first round would make it look emptied.
+func TestAMirrorFollowsBlocksBeforeTheFirstRound(t *testing.T) {
+	node := newVoter(t, 0, 3)
+	node.Seal(2)
+	start(t, config(t.TempDir(), node.Now, node.URL)).awaitFollowed(3)
+}
+
+func TestAMirrorOrRelayFollowsOnAnotherMirrorsWord(t *testing.T) {
+	node := newVoter(t, 16, 5)
+	first := start(t, config(t.TempDir(), node.Now, node.URL))
+	for _, dir := range []string{t.TempDir(), ""} {
+		c := config(dir, node.Now, first.url)
+		c.RelayBytes = 1 << 20
+		start(t, c).awaitFollowed(5)
 	}
-	chain := apitest.Network().Chain
-	times := schedule.OfCommittee(chain.Newest())
-	var f followed
-	f.look(chain, 100, true, times.Start(101).Add(2*time.Hour))
-	for height := uint64(101); height <= 110; height++ {
-		for now := times.Start(height); now.Before(times.Start(height + 1)); now = now.Add(time.Second) {
-			f.look(chain, height, true, now)
-		}
-	}
-	if f.height.Load() != 110 {
-		t.Errorf("it has followed height %d of 110", f.height.Load())
-	}
+}
+
+func TestOnlyThePinOrAMajorityMakesABlockFollowed(t *testing.T) {
+	a, b, c := newVoter(t, 16, 5), newVoter(t, 16, 0), newVoter(t, 16, 0)
+	settings := config(t.TempDir(), a.Now, a.URL, b.URL, c.URL)
+	settings.Pinned = c.URL
+	m := start(t, settings)
+	m.matches(16)
+	m.wantStill("0", a)
+	b.followed.Store(3)
+	m.awaitFollowed(3)
+	c.followed.Store(4)
+	m.awaitFollowed(4)
+	c.followed.Store(99) // a block that the mirror lacks
+	m.wantStill("4", c)
+}
+
+// Neither a folder nor a member of an older release says what was followed. Members must not take that for an emptied
+// mirror, or an upgrade would halt the beacon.
+func TestAMirrorThatCannotKnowWhatItHasFollowedSaysSo(t *testing.T) {
+	old, dir := apitest.Start(t), t.TempDir()
+	old.Open(16)
+	m := start(t, config(dir, old.Now, old.URL))
+	m.matches(16)
+	m.awaitFollowed(api.FollowedUnknown)
+	m.stop()
+	chaintest.Must(0, os.Remove(filepath.Join(dir, "followed")))
+	node := newVoter(t, 16, 0)
+	start(t, config(dir, node.Now, node.URL)).wantStill(fmt.Sprint(api.FollowedUnknown), node)
 }

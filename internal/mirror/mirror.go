@@ -179,11 +179,15 @@ func (m *mirror) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := m.loadFollowed(); err != nil {
+	file, err := durable.Read(m.followedPath())
+	if err != nil {
 		return err
 	}
 	m.Chain, m.newest.chain = chain, chain
 	m.store, err = store.Open(filepath.Join(m.Dir, "store"), chain, m.Log)
+	if err == nil {
+		m.followed.height.Store(parseFollowed(file, m.store.Head().Certified))
+	}
 	return err
 }
 
@@ -195,6 +199,8 @@ func (m *mirror) run(stop context.Context) error {
 		sources[server] = &source{Server: server, objects: rate.Sometimes{Interval: remindEvery}}
 		ordered = append(ordered, sources[server])
 	}
+	m.followed.words = map[string]uint64{}
+	m.saveFollowed() // before any block, so that no restart hides that the folder was empty
 	m.untried.Store(int64(len(ordered)))
 	for _, u := range ordered {
 		u.tried = sync.OnceFunc(func() { m.untried.Add(-1) })
@@ -244,6 +250,7 @@ func (m *mirror) run(stop context.Context) error {
 		group.Go(func() error { return m.follow(ctx, u, m.probe) })
 		group.Go(func() error { return m.follow(ctx, u, m.skipAhead) })
 		group.Go(func() error { return m.follow(ctx, u, m.compareLineage) })
+		group.Go(func() error { m.askFollowed(ctx, u); return nil })
 		defer u.Close()
 	}
 	seed := maphash.MakeSeed()
@@ -255,7 +262,6 @@ func (m *mirror) run(stop context.Context) error {
 	group.Go(func() error { offpeak.ReturnMemory(ctx, m.Chain.Params, m.Now); return nil })
 	group.Go(func() error { return m.fetcher.Run(ctx) })
 	group.Go(func() error { return m.watch(ctx) })
-	group.Go(func() error { m.keepFollowed(ctx); return nil })
 	group.Go(func() error { return m.watchAgreement(ctx) })
 	return group.Wait()
 }

@@ -8,6 +8,7 @@ package upstream
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -52,7 +53,7 @@ type Server struct {
 
 	archive bool // it has only the files of an export
 
-	onHeader func(http.Header) // if set, is shown the header of each good answer
+	onHeader func(http.Header) // if set, is shown the header of each answer
 }
 
 // New checks the form of a server's address.
@@ -135,15 +136,15 @@ func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]by
 		return nil, err
 	}
 	defer response.Body.Close()
+	if s.onHeader != nil {
+		s.onHeader(response.Header)
+	}
 	if response.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes))
 		var problem struct{ Detail string }
 		_ = json.Unmarshal(body, &problem) // the status says enough without it
 		notYet := response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != ""
 		return nil, &Refusal{response.StatusCode, problem.Detail, notYet}
-	}
-	if s.onHeader != nil {
-		s.onHeader(response.Header)
 	}
 	body := bytes.NewBuffer(make([]byte, 0, min(max(0, response.ContentLength), history.ServerAnswer)+bytes.MinRead))
 	var content io.Reader = response.Body
@@ -210,15 +211,24 @@ func (s Server) NewestHeld(ctx context.Context, c *spec.Chain) (r *spec.Round, a
 	return r, max(0, age), err
 }
 
-// Followed returns the newest height that was agreed while a mirror was in touch with the beacon. It fails as
-// [Server.NewestHeld] does. It is 0 if the server does not say, as a member does not.
-func (s Server) Followed(ctx context.Context, c *spec.Chain) (height uint64, err error) {
+// Followed returns the height in the first of some headers, such as [api.FollowedHeader], that a server sends. It is
+// [api.FollowedUnknown] if an answer has none, and 0 if a refusal has none. It fails as [Server.NewestHeld] does.
+func (s Server) Followed(ctx context.Context, c *spec.Chain, headers ...string) (height uint64, err error) {
 	var word string
-	s.onHeader = func(h http.Header) { word = h.Get(api.FollowedHeader) }
-	if _, err := s.round(ctx, c, newestHeld); err != nil || word == "" {
-		return 0, err
+	s.onHeader = func(h http.Header) {
+		for _, name := range headers {
+			word = cmp.Or(word, h.Get(name))
+		}
 	}
-	return strconv.ParseUint(word, 10, 64)
+	_, err = s.round(ctx, c, newestHeld)
+	if err == nil && word == "" {
+		return api.FollowedUnknown, nil
+	}
+	height, unreadable := strconv.ParseUint(word, 10, 64)
+	if unreadable != nil {
+		return 0, cmp.Or(err, unreadable)
+	}
+	return height, err
 }
 
 // Status returns a member's view of the beacon, which nothing can prove.

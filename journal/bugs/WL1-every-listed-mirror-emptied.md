@@ -1,18 +1,23 @@
 # WL1: Restored members fork if every mirror that they list was emptied too
 
-**State:** open. **Found by:** a tester. **Test:** `TestAMirrorThatHasFollowedNothingHasNotAnswered`, expected to fail
+**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatHasFollowedNothingHasNotAnswered`, `TestAMirrorFollowsBlocksBeforeTheFirstRound`, `TestAMirrorThatCannotKnowWhatItHasFollowedSaysSo`
 
 **How it shows.** As in [UP5](UP5-members-outrun-their-mirror.md), but the emptied mirror's pin was paused for 8 s. Rounds got second values in three runs of three (P1). It is a case of [M1](M1-old-disk-fork.md).
 
-**Cause.** After 2 s the mirror catches up from a majority of its upstreams, which are the restored members. It vouches for nothing, but all listed mirrors have then answered, which ends the wait.
+**Cause.** After 2 s the mirror catches up from a majority of its upstreams, which are the restored members. It vouches for nothing, but all listed mirrors had then answered, which ended the wait.
 
-**What was weighed.** None of these was built.
+**Fix.** A member that holds a round does not take its list for answered while every mirror on it says that it has followed nothing. Three things keep that from halting a sound chain:
+- Since [ZC1](ZC1-slow-mirror-lifts-the-guard.md), a mirror follows a backlog too. So one of a late chain has followed something from its first block on.
+- The headers come with refusals as well. A first draft lacked that, and a power cut before round 1 halted the chain.
+- A folder or an upstream of an older release gives height 1, which means "unknown". That counts as an answer, and vouches for no block.
 
-| option | what stands against it |
+| option that lost | why |
 | --- | --- |
 | Wait 20 s more, or until the mirror has heard its pin | The guide's mirrors pin their own member, which is restored too. |
-| Never count a mirror that has followed nothing | The members see just what they would after a power cut that emptied those mirrors, or in the first backlog of a late chain. Those would then halt until each operator acts, as in [UP3](UP3-second-halt-waits-for-a-dead-mirror.md). |
+| Never count a mirror that has followed nothing | One emptied mirror would halt a beacon whose mirrors were stopped first. The others on the list say just as much without it. |
+| Vote only if the record has reached the newest block and a mirror has followed about as far, or on the word of f + 1 peers or the operator | By reading, a shutdown with the mirrors first would halt the beacon. Its runs never got as far as the fault. |
 
-The second is the one to try, since a halt is better than two values. It needs a safe way out of that halt, and today the only one is `risk-old-disks`.
+**Cost.** If a quorum restarts, and every mirror that they list is emptied or new, the beacon halts though no disk is old. Members cannot tell that from this bug. [The runbook](../../docs/RUNBOOK.md#more-than-39-members-are-down) has the ways out.
+`TestRestoredMembersDoNotVoteWhileTheirMirrorIsDown` began with just that, and so demanded the vote that forks here. Its mirror now follows a block before the first restart. Its checks and limits are unchanged.
 
-**A later trial, not shipped.** A member voted only if its record had reached the newest block and a mirror had followed about as far as it had; or if f + 1 peers were past the guard; or if its operator confirmed the height. By reading, a shutdown with the mirrors first would then halt the beacon. Its runs of this bug never got as far as the fault, and it was not simulated.
+**What is left** is [M1](M1-old-disk-fork.md)'s remainder. A list counts if any mirror on it has followed something, however long ago, or does not say.

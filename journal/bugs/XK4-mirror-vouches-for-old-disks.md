@@ -1,13 +1,13 @@
 # XK4: A mirror caught up from a restored member, and lifted the guard against old disks
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatHasOnlyCaughtUpEndsNoWaitForTheOthers`, `TestAMirrorWithNoRoundCountsOnlyUntilOneIsDue`, `TestAnEmptyMirrorHasFollowedNothingThatItCaughtUpOn`, `TestAMirrorRemembersWhatItHasFollowed`, `TestOnlyABlockThatWasBegunInSightCountsAsFollowed`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatHasOnlyCaughtUpEndsNoWaitForTheOthers`, `TestAMirrorWithNoRoundCountsOnlyUntilOneIsDue`, `TestAnEmptyMirrorHasFollowedNothingThatItCaughtUpOn`, `TestAMirrorRemembersWhatItHasFollowed`
 
 **How it showed.** Three real members of four returned on snapshots, while the mirror with the newer blocks was away. Their other mirror had an empty disk, and pinned one of them.
 It caught up from that member, the members voted 20 s later, and a round got a second value (P1). The tester called it XK1b. A mirror that had been stopped, or paused, since before the snapshots gave the same fork.
 
 **Cause.** After [XK1](XK1-empty-mirror-lifts-the-guard.md), any mirror counted that had caught up. But that is only its upstreams' word, so the members heard their own echo.
 
-**Fix.** A mirror keeps, in the file `followed`, the newest height that was begun and stored while it was in touch with the beacon. It sends that as `Tallyglass-Followed`.
+**Fix.** A mirror keeps, in the file `followed`, the newest height that was begun and stored while it was in touch with the beacon. It sends that as `Tallyglass-Followed`. Since [ZC1](ZC1-slow-mirror-lifts-the-guard.md) it goes by the members' word, and not by its clock.
 A member counts a mirror only if that is the newest height that either knows, or the one before. Otherwise it waits for its whole list, so a restart of all still goes on.
 
 | option that lost | why |

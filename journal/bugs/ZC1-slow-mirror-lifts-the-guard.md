@@ -1,10 +1,25 @@
 # ZC1: A mirror with a slow clock lets restored members fork
 
-**State:** open. **Found by:** a tester. **Test:** `TestASlowClockMakesNoOldBlockCountAsFollowed`, expected to fail
+**State:** fixed. **Found by:** a tester. **Test:** `TestASlowClockMakesNoOldBlockCountAsFollowed`, `TestOnlyThePinOrAMajorityMakesABlockFollowed`, `TestAMemberSaysWhatItHasSeenDecidedOnlySinceItsStart`
 
-**How it shows** (one run, with no control). Three members of four returned on snapshots. The only mirror to answer had gone down 15 blocks before those were taken, and returned with its clock 120 s slow.
+**How it shows** (two runs of two, and not with a right clock). Three members of four returned on snapshots. The only mirror to answer had gone down 15 blocks before those were taken, and returned with its clock 120 s slow.
 Round 46 had a second value 23 s later (P1). It is a case of [M1](M1-old-disk-fork.md).
 
-**Cause.** A block counts as followed if its scheduled start is after the mirror came into touch. A slow clock makes that true of blocks that it has only copied from the restored members.
+**Cause.** A block counted as followed if its scheduled start was after the mirror came into touch. A slow clock made that true of blocks that it had only copied from the restored members.
 
-**No fix was tried.** One option is to count only heights beyond those that the upstreams held when the mirror came into touch. Another is for the member to compare the mirror's clock with its own.
+**Fix.** No clock is asked. A member says, in `Tallyglass-Decided`, the newest height that it has seen decided since its start, while it could vote. Restored members say 0, since they wait for their mirrors.
+A mirror has followed a block once it holds it, and its pin or over half of its upstreams give that height. Mirrors and relays pass the word on. This also ends [ZC2](ZC2-fast-clock-stops-following.md) and [UP3](UP3-second-halt-waits-for-a-dead-mirror.md).
+
+| option that lost, by reasoning | why |
+| --- | --- |
+| Count only heights beyond those that the upstreams held when the mirror came into touch | Snapshots of different ages make later blocks arrive in sight, so it forks with right clocks. |
+| That, and the clock too | Such snapshots and a slow clock still fork, and a fast clock still halts. |
+| The member compares the mirror's clock with its own | The mirror's clock may be set right before the member asks. |
+| Time the rounds by the monotonic clock | A backlog has no steady pace, and the reserve comes at about the pace of a live chain. |
+
+**Cost.** A mirror asks each upstream for its newest round once more for each block, and each second while it holds a block that it has not followed.
+Members of `bd7d54a` give no word. So until a mirror's pin, or over half of its upstreams, are upgraded, a member that lists it waits for its whole list.
+
+**What is left** is [M1](M1-old-disk-fork.md)'s remainder. A mirror that was down can take its height from a pin that was cut off at about the time of the snapshots and never restarted, or from a mirror that went down then.
+
+**Tests that were replaced.** `TestOnlyABlockThatWasBegunInSightCountsAsFollowed` checked the rule of the clock, and is gone. The others of that file now run a whole mirror.

@@ -28,7 +28,7 @@ const (
 	pauseGap = 2500 * time.Millisecond
 )
 
-const waitsForMirrors = "it waits for a restore-from mirror that has followed the chain, or for all of them"
+const waitsForMirrors = "it waits for a restore-from mirror that has followed the chain, or for all, if not all are new"
 
 // Config is what a Monitor observes.
 type Config struct {
