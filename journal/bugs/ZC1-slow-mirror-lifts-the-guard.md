@@ -1,6 +1,6 @@
 # ZC1: A mirror with a slow clock lets restored members fork
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestASlowClockMakesNoOldBlockCountAsFollowed`, `TestOnlyThePinOrAMajorityMakesABlockFollowed`, `TestAMemberSaysWhatItHasSeenDecidedOnlySinceItsStart`
+**State:** fixed. **Found by:** a tester. **Test:** `TestASlowClockMakesNoOldBlockCountAsFollowed`, `TestOnlyThePinOrAMajorityMakesABlockFollowed`, `TestAMemberSaysWhatItHasSeenDecidedOnlySinceItsStart`, `TestADecisionFromBeforeAStartIsNotCountedAsSeen`
 
 **How it shows** (two runs of two, and not with a right clock). Three members of four returned on snapshots. The only mirror to answer had gone down 15 blocks before those were taken, and returned with its clock 120 s slow.
 Round 46 had a second value 23 s later (P1). It is a case of [M1](M1-old-disk-fork.md).
@@ -16,6 +16,23 @@ A mirror has followed a block once it holds it, and its pin or over half of its 
 | That, and the clock too | Such snapshots and a slow clock still fork, and a fast clock still halts. |
 | The member compares the mirror's clock with its own | The mirror's clock may be set right before the member asks. |
 | Time the rounds by the monotonic clock | A backlog has no steady pace, and the reserve comes at about the pace of a live chain. |
+
+**On real processes,** with four members and two listed mirrors, once each. A dash was not run.
+
+| what happens | before | after |
+| --- | --- | --- |
+| this bug | two values | no vote |
+| the same, with snapshots of two ages | the mirror vouched, but no fork came | the mirror did not vouch |
+| [ZC2](ZC2-fast-clock-stops-following.md) | halted | went on |
+| [UP3](UP3-second-halt-waits-for-a-dead-mirror.md), with a second kill in the backlog | halted | went on |
+| UP3, with the only live mirror down together with a member | – | went on |
+| [WL1](WL1-every-listed-mirror-emptied.md), with both mirrors emptied | two values | no vote |
+| [XK4](XK4-mirror-vouches-for-old-disks.md), with an emptied mirror, or a paused one | – | no vote |
+| [UP5](UP5-members-outrun-their-mirror.md), with no pause | – | went on, with one value |
+| all are killed: before round 1, in a late chain's first backlog, or with one member and one mirror left dead | – | went on |
+| the mirrors stop 10 s before the members, and none or one is emptied | – | went on |
+| the members of `bd7d54a` are upgraded together, behind new and empty mirrors | – | went on |
+| all are killed, and both mirrors are emptied | went on (XK4's run) | halted, until `risk-old-disks` |
 
 **Cost.** A mirror asks each upstream for its newest round once more for each block, and each second while it holds a block that it has not followed.
 Members of `bd7d54a` give no word. So until a mirror's pin, or over half of its upstreams, are upgraded, a member that lists it waits for its whole list.
