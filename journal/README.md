@@ -620,6 +620,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) | A beacon that had shrunk learned no address, and erased no key | fixed | two testers |
 | [CO2](bugs/CO2-bad-bit-in-the-address-book.md) | One bad bit in the book of addresses took a member out | fixed | a tester |
 | [CO3](bugs/CO3-moved-and-dead-halt.md) | With f members moved, f dead ones halt a committee of 3f + 1 | open | a tester |
+| [ZH1](bugs/ZH1-leaver-is-told-to-wait.md) | `keys destroy` told a leaver to wait for keys that could never get a seat | fixed | a review |
 | [OT9](bugs/OT9-old-peers-file-overrules.md) | An old list of peers overruled a learned address for ever | fixed | a tester |
 | [KB9](bugs/KB9-three-hundred-starve.md) | Three hundred members under attack opened no round on 32 cores | open | the benchmark |
 | [KB10](bugs/KB10-crowded-cores-at-120.md) | On crowded cores, 120 members put rounds over 5 s apart | open | the fault scenarios |

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -48,5 +49,14 @@ func TestADataFolderOfAnotherChainFailsTheCheck(t *testing.T) {
 		if f.disk(dir, chain); (f[0].Grade == Fail) != fails || strings.Contains(f[0].Text, "use another folder") != fails {
 			t.Errorf("its being another chain's is %v, and the finding is %+v", fails, f)
 		}
+	}
+}
+
+func TestALeaverWithUnusedKeysIsNotToldToWaitForThem(t *testing.T) {
+	n, dir := chaintest.New(1, 4, spec.Params{}), t.TempDir()
+	chaintest.Must(keyfolder.AddKeys(dir, "1", "leaver", keyfolder.NewSeed()))
+	_, err := CheckEarlierKeysSpent(t.Context(), dir, "", n.Chain)
+	if err == nil || !strings.Contains(err.Error(), "delete the unused ones from "+keyfolder.RenewedPath(dir)) {
+		t.Errorf("it is told: %v", err)
 	}
 }

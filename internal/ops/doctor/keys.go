@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -99,9 +100,12 @@ func CheckEarlierKeysSpent(ctx context.Context, keysDir, address string, chain *
 	seat, err := keyfolder.FindSeat(keysDir, chain.Newest())
 	if err != nil {
 		return 0, err
+	} else if seat == nil {
+		return 0, fmt.Errorf("no keys in %s have a seat; if the member has left and ended, delete the unused ones from %s; "+
+			"otherwise the old keys may still be needed", keysDir, keyfolder.RenewedPath(keysDir))
 	}
 	report, err := askStatus(ctx, address, chain.Hash())
-	if err != nil || seat == nil || !earlierKeysAreSpent(seat, report) {
+	if err != nil || !earlierKeysAreSpent(seat, report) {
 		return 0, errors.Join(errors.New("the old keys may still be needed; wait until the member runs with keys that "+
 			"have been in force for some minutes, and tallyglass status shows it and the beacon as sound"), err)
 	}
