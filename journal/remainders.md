@@ -30,6 +30,4 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 
 These have a cause of their own, and no test at all:
 
-- A second resume that is stopped just as its member is killed can [outlive its cancelling](bugs/UK5-resume-outlives-its-cancelling.md).
-- `keys destroy` tells a leaver to wait for renewal keys that can never get a seat (ZH1).
 - In one run of `handover-amnesia`, a member never served the newest round after the last fault. The cause is unknown.

@@ -22,6 +22,7 @@ import (
 
 const (
 	lockSuffix  = ".lock"
+	takenSuffix = ".lock-taken" // the lock's file, from when the member takes it away until the drafts are gone
 	draftSuffix = ".resume-"
 	// lockPatience is how long a member waits for a resume, which needs the lock for one read and one rename.
 	lockPatience = 2 * time.Second
@@ -68,6 +69,9 @@ func Resume(path string, height uint64) error {
 // If it fails, the member must not rely on the file, since that resume could still replace it.
 func Lock(path string) (unlock func(), err error) {
 	for {
+		if err := cancelResumes(path); err != nil {
+			return nil, fmt.Errorf(cannotCancel, err)
+		}
 		lock := flock.New(path + lockSuffix)
 		unlock = func() { _ = lock.Close() }
 		if held, err := lock.TryLock(); held || err != nil {
@@ -81,20 +85,25 @@ func Lock(path string) (unlock func(), err error) {
 		case <-time.After(lockPatience):
 		}
 		go func() { <-locked; _ = lock.Close() }()
-		if err := cancelResumes(path); err != nil {
-			return nil, fmt.Errorf("a resume is held up, and cannot be cancelled; end it: %w", err)
+		if err := os.Rename(path+lockSuffix, path+takenSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf(cannotCancel, err)
 		}
 	}
 }
 
-// cancelResumes removes the drafts before the lock's file, so that a failure or a crash leaves the holder's lock in
-// force. It removes them again afterwards, since only then have all who wait for that lock made theirs.
+const cannotCancel = "a resume is held up, and cannot be cancelled; end it: %w"
+
+// cancelResumes removes the drafts if a lock has been taken away. All who hold or await that lock have made theirs
+// by then. Its file goes last, so that the next start does the same after a failure or a crash.
 func cancelResumes(path string) error {
+	if _, err := os.Lstat(path + takenSuffix); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	if err := removeDrafts(path); err != nil {
 		return err
 	}
-	_ = os.Remove(path + lockSuffix) // if it stays, the member waits again
-	return removeDrafts(path)
+	_ = os.Remove(path + takenSuffix) // if it stays, the member only looks for drafts again
+	return nil
 }
 
 func removeDrafts(path string) error {

@@ -166,3 +166,31 @@ func TestAResumeThatCannotBeCancelledKeepsItsLock(t *testing.T) {
 		}
 	}
 }
+
+// A resume is stopped before its rename, and the member is killed just as it has taken that resume's lock away.
+func TestACancellingThatWasCutShortIsFinishedAtTheNextStart(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "record")
+	held, draft := flock.New(path+".lock"), path+".resume-1"
+	defer held.Close()
+	start := func() (cancels bool) {
+		if err := os.WriteFile(draft, signstate.ResumedAt(9).Bytes(), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		unlock, err := signstate.Lock(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer unlock()
+		_, err = os.Stat(draft)
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	if err := errors.Join(held.Lock(), os.Rename(path+".lock", path+".lock-taken")); err != nil {
+		t.Fatal(err)
+	}
+	if !start() {
+		t.Error("the member has the lock, and the resume can still replace its record")
+	}
+	if start() {
+		t.Error("a later resume was cancelled, though it held nobody up")
+	}
+}
