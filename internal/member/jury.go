@@ -29,14 +29,29 @@ func newJury(committees []*spec.Committee, restsOn uint64, names []string) jury 
 
 // hasLeft reports whether a name's seat had gone for good by then. No f allows for its machine, so it has no say.
 func (j jury) hasLeft(name string) bool {
-	seats := func(c *spec.Committee) bool { _, seated := c.Find(name); return seated }
-	return len(j.before) > 0 && !slices.ContainsFunc(j.since, seats) && slices.ContainsFunc(j.before, seats)
+	return len(j.before) > 0 && !hasSeatIn(j.since, name) && hasSeatIn(j.before, name)
 }
 
 // isConvincedBy reports whether some sources are more machines than can collude, given a way to count those.
 func (j jury) isConvincedBy(sources []string, machines func([]string) int) bool {
 	hasLeft := func(source string) bool { return j.hasLeft(addresses.NameOf(source)) }
 	return machines(slices.DeleteFunc(slices.Clone(sources), hasLeft)) > j.faults
+}
+
+// strangersTo returns what reports whether a source's name has no seat in any of the committees. It is then no witness
+// for them. On a true lineage it is no member yet, and a fork would add the colluders who joined after it branched off.
+func strangersTo(committees []*spec.Committee) func(source string) bool {
+	isStranger := map[string]bool{} // since a lineage can be long
+	return func(source string) bool {
+		if _, isKnown := isStranger[source]; !isKnown {
+			isStranger[source] = !hasSeatIn(committees, addresses.NameOf(source))
+		}
+		return isStranger[source]
+	}
+}
+
+func hasSeatIn(committees []*spec.Committee, name string) bool {
+	return slices.ContainsFunc(committees, func(c *spec.Committee) bool { _, seated := c.Find(name); return seated })
 }
 
 func (s *Services) juryOf(c *spec.Committee) jury {

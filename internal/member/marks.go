@@ -97,10 +97,11 @@ func (s *Services) noteWitnesses() {
 	var undisputed bool
 	s.hearings.View(func(m *hearing.Machine) {
 		undisputed = len(m.Objectors()) == 0
-		suffice := s.beyondCollusion(m)
+		suffice, isStranger := s.beyondCollusion(m), strangersTo(committees)
 		for i := len(committees) - 1; i >= 0 && witnessed == nil; i-- {
 			since[committees[i].ID()] = true
-			if suffice(s.hearings.Firm(m.Naming(func(id spec.Hash) bool { return since[id] }))) {
+			naming := s.hearings.Firm(m.Naming(func(id spec.Hash) bool { return since[id] }))
+			if suffice(slices.DeleteFunc(naming, isStranger)) {
 				witnessed = committees[i]
 			}
 		}

@@ -21,10 +21,13 @@ func newSeven() *chaintest.Network {
 }
 
 // erasesFor reports whether member-006 would erase its keys once three listed machines, and no other, show a history.
-func erasesFor(t *testing.T, n *chaintest.Network) (erases bool) {
+func erasesFor(t *testing.T, n *chaintest.Network) bool { return erasesWith(t, n, "member-002") }
+
+// erasesWith names the third of those machines. The list also has one that joined after committee 0.
+func erasesWith(t *testing.T, n *chaintest.Network, third string) (erases bool) {
 	synctest.Test(t, func(t *testing.T) {
-		s := openAmong(t, n, &lineages{byName: map[string]*chaintest.Network{"member-000": n, "member-001": n, "leaver": n}})
-		s.Contacts = func() []string { return append(listOf(7)(), "leaver") }
+		s := openAmong(t, n, &lineages{byName: map[string]*chaintest.Network{"member-000": n, "member-001": n, third: n}})
+		s.Contacts = func() []string { return append(listOf(7)(), "newcomer") }
 		chaintest.Must(0, holdFor(t, s, time.Minute))
 		if s.Chain.Newest().Number == n.Newest().Number {
 			spendKeys(s, n)
@@ -81,7 +84,15 @@ func TestKeysAreErasedOnlyForAChangeThatOperatorsSigned(t *testing.T) {
 	}
 }
 
+// The newcomer has a seat on the true chain, and so is listed. It colludes with two of committee 0, whose fork lacks it.
+func TestOnlyThoseWhomALineageSeatsAreWitnessesForIt(t *testing.T) {
+	if erasesWith(t, removing("member-006"), "newcomer") {
+		t.Error("the member erases its keys")
+	}
+}
+
 // The operators did sign the motion, but it lapsed on the true chain. The thieves' history carries it out in time.
+// They hold the addresses of three of its seats, so the member sees just what the true leaver above does.
 func TestKeysOutlastARemovalThatWasSignedButNeverCarriedOut(t *testing.T) {
 	if known.Bug(t, "KL2", "the member erases its keys") {
 		return

@@ -127,13 +127,16 @@ func TestAMemberThatIsListedTwiceIsNoWitnessForItself(t *testing.T) {
 	}
 }
 
-// The operators have signed the removal. Two machines may be colluders who show it on a fork, but three cannot all be.
+// The operators have signed the removal. Two machines may be colluders who show it on a fork, but three with seats cannot all be.
 func TestASignedRemovalErasesKeysOnlyIfMoreListedMachinesShowItThanCanCollude(t *testing.T) {
 	honest, listed := []string{"member-002", "member-003", "member-004", "member-005"}, append(listOf(7)(), "stranger")
 	if erasesAmong(t, listed, append(honest, "stranger")...) {
 		t.Error("two had its keys erased")
 	}
-	if !erasesAmong(t, listed, honest...) {
+	if erasesAmong(t, listed, honest...) {
+		t.Error("two and a stranger had its keys erased")
+	}
+	if !erasesAmong(t, listed, append(honest[1:], "stranger")...) {
 		t.Error("it keeps its keys, so a true leaver would too")
 	}
 }

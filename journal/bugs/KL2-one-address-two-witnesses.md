@@ -1,11 +1,27 @@
 # KL2: One address under two names counts as two witnesses
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAMemberThatIsListedTwiceIsNoWitnessForItself`, `TestAColluderThatIsListedTwiceHasOneSay`, `TestACallShowsWhichNamesLeadToOneMachine`, `TestASignedRemovalErasesKeysOnlyIfMoreListedMachinesShowItThanCanCollude`, and `TestKeysOutlastARemovalThatWasSignedButNeverCarriedOut`, which is expected to fail
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestAMemberThatIsListedTwiceIsNoWitnessForItself`, `TestAColluderThatIsListedTwiceHasOneSay`, `TestACallShowsWhichNamesLeadToOneMachine`, `TestASignedRemovalErasesKeysOnlyIfMoreListedMachinesShowItThanCanCollude`, `TestOnlyThoseWhomALineageSeatsAreWitnessesForIt`, and `TestKeysOutlastARemovalThatWasSignedButNeverCarriedOut`, which is expected to fail
 
 **We called the rest impossible, and that was wrong.** [DR1](DR1-unsigned-handover-erases-keys.md) has the fix: servers now check the operators' signatures, so node keys alone can retire nobody's keys.
 
-What is left needs a removal or renewal that the operators did sign and that the true chain never carried out, or a retired quorum's *operator* keys. It also still needs that quorum's node keys and f + 1 listed machines.
-The member then sees, byte for byte, what it would see had the request been carried out, so no rule that lets a true leaver erase can refuse. The operator key is never erased, and a renewal gives the seat new keys.
+**Only names that the lineage seats are witnesses for it** (`member.strangersTo`). Since DR1, thieves cannot choose those names. Before, any listed name counted, so f colluders of the retired committee needed only one who had joined later.
+A true leaver loses only the word of a newcomer that has no seat yet. Two tests had let a name without a seat be a true leaver's third witness, and now give it one with a seat.
+
+**What is left** needs a removal or renewal that the operators did sign and that the true chain never carried out, or a retired quorum's *operator* keys. It also needs that quorum's node keys, and the listed addresses of f + 1 of the fork's own members.
+
+**No rule can refuse that, and still let a true leaver erase.** Take a member that slept through the handover. In one world its removal was carried out, and some honest peers show that. In the other, thieves at those peers' addresses show a fork, with those peers' keys.
+The rest of the list is silent in both. The member holds the same disk and gets the same bytes, so it does the same. P63 says that it must erase in the first, and P19 that it must not in the second.
+The expected failure and the last case of `TestKeysAreErasedOnlyForAChangeThatOperatorsSigned` are those two worlds. The operator key is never erased, so a renewal gives the seat new keys.
+
+| better proof | verdict |
+| --- | --- |
+| More witnesses | It only raises the number of addresses. With 2f + 1, true leavers kept their keys ([KK1](KK1-stale-list-keeps-keys.md)). |
+| The witnesses' signatures, or the new committee's blocks | A removal changes no other keys, so the thieves hold those. |
+| The approval of the member's own operator | A renewal always has it, and a lapsed motion may. An expelled member would never erase. |
+| The member's own vote for the handover, or else its operator's word | It closes the case, but a leaver that was down would keep its keys, against P63. |
+| A signing record from above the handover's height forbids it | Thieves choose a height above the sleeper's last vote. |
+| One peer that proves another handover forbids it | Thieves that cut the member off still win. And one colluder with a retired quorum's keys could stop every later erasure. |
+| A copy of the erased keys, locked to the operator key | It was built, and the keys outlasted the forgery in a unit test. But that file and the operator key would give the old keys, which weakens P63. |
 
 The counting of machines has moved to [one hearing](../one-hearing.md). What follows is the earlier history.
 
@@ -35,5 +51,3 @@ In the next run all 8 sets of old keys were erased in time, but the scenario fai
 
 A second tester played the first case again on real processes. A second name at the member's own address, or at a thief's, erased nothing, where the old program erased the keys in the first of those cases. A third machine still had them
 erased. That tester found the two changed tests as strict as before. On cores with room, `handover-wipe`, `handover-amnesia` and `renew-all` then passed.
-
-**A later trial, not shipped.** Before erasing, a member encrypted its seed to its operator's key. The keys then outlasted the forgery in a unit test, though the member was still fooled. That file and the operator key together would give the old keys, which weakens P63. It was not simulated.
