@@ -14,4 +14,5 @@ So the next start finishes what a crash has cut short. An error fails the signer
 
 **Cost.** One look-up for each write of a member that has no record. With a resume held up and a folder that refuses the removal, the member does not run until the draft can be removed.
 
-**What was run.** Each test fails without its part of the fix.
+**What was run.** Each test fails without its part of the fix. A process that only takes the lock was also held up under `strace`, given a late draft, and killed.
+At its next start the draft was still there with the first fix, and gone with this one.
