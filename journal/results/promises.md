@@ -20,6 +20,8 @@ It was too short for a final tile, or for P56's planted fault. The new steps wer
     BROKEN      0
     The judge caught 92 planted faults and missed 0. For 1 the record had no place.
 
+**That run's "kept" for P55+ does not count.** All its timed look-ups came from clients that had run for minutes, so it missed [KB13](../bugs/KB13-draws-wait-for-a-majority.md). A new client now makes one while half of the list is dead.
+
 ### At 12 members, since `bd7d54a`
 Each ran once, on a machine that others used. The check has not been run at 120 members since d04e1be9.
 

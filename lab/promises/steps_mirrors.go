@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"syscall"
 	"time"
+
+	"tallyglass.example/tallyglass/client"
 )
 
 // In these steps mirrors fail, and the members are well.
@@ -100,6 +102,11 @@ func (d *driver) waves() {
 // sell, and each folder is opened in the other language. Their sales end with this step.
 func (d *driver) loseHalf() {
 	d.kill(d.mirror(0, 3, 4))
+	if ids := d.confirmedIDs(); len(ids) > 0 { // by a new client, which has had no confirmation yet
+		go d.find(must(client.New(d.chain, d.URLs)), ids[0])
+	} else {
+		missed("no draw was confirmed when half of the list died", 55)
+	}
 	wait(6)
 	d.killOffices()
 	for k := range d.offices {
