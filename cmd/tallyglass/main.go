@@ -55,6 +55,7 @@ func verdict(err error) error {
 func offline(*cobra.Command, []string) { signal.Reset(os.Interrupt, syscall.SIGTERM) }
 
 func main() {
+	outlastReaders()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second Ctrl-C ends even a command that is blocked, and cannot see the first.
 	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) })
@@ -62,6 +63,8 @@ func main() {
 	stop()
 	if err == nil {
 		return
+	} else if onlyLostReader(err) {
+		os.Exit(128 + int(syscall.SIGPIPE)) // as a shell reports that signal
 	}
 	fmt.Fprintln(os.Stderr, "tallyglass:", strings.Join(strings.Fields(err.Error()), " "))
 	if errors.As(err, new(invalid)) || errors.Is(err, change.ErrRefused) {

@@ -148,7 +148,7 @@ func (f *memberFlags) run(cmd *cobra.Command) (err error) {
 	if err := cmp.Or(f.check(cmd), f.checkGuard()); err != nil {
 		return err
 	}
-	outlastSignals(f.Log)
+	outlastHangUps(f.Log)
 	offpeak.AllowGarbage()
 	f.Chain, err = ceremony.LoadMembersGenesis(f.genesis, f.keys)
 	if err != nil {

@@ -119,7 +119,7 @@ func (f *servingFlags) follow(c *mirror.Config, flag string, urls []string) erro
 }
 
 func (f *servingFlags) serve(ctx context.Context, c mirror.Config, registry *prometheus.Registry) (err error) {
-	outlastSignals(c.Log)
+	outlastHangUps(c.Log)
 	c.Listener, err = net.Listen("tcp", f.http)
 	if err != nil {
 		return fmt.Errorf("%w; choose another --http", err)

@@ -83,7 +83,9 @@ func (f *signFlags) sign(cmd *cobra.Command, path string, keys change.Keyring, a
 	if wantsJSON(cmd) {
 		w = cmd.ErrOrStderr()
 	}
-	fmt.Fprint(w, signed.Text)
+	if _, err := fmt.Fprint(w, signed.Text); err != nil {
+		return err // nothing is signed unseen
+	}
 	if !f.yes {
 		fmt.Fprintf(w, "Type yes to sign this as %s, or anything else to stop: ", signed.Signer)
 		answer, _ := answers.ReadString('\n') // no answer is no confirmation

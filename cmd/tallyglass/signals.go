@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -9,10 +11,18 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// outlastSignals keeps a server running through the signals by which nobody means to stop it.
-// Operators send SIGHUP after they edit a file, and SIGPIPE comes when the reader of the log has gone.
-func outlastSignals(log *slog.Logger) {
-	signal.Ignore(syscall.SIGPIPE)
+// outlastReaders turns a write to a closed pipe into an error. Its signal would end a server whose log is no longer
+// read, or a command that has shown an ID and not yet registered it. Children would inherit an ignored signal.
+func outlastReaders() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
+
+// onlyLostReader reports whether a command has nothing to say but that its output's reader has gone, as "head" does.
+func onlyLostReader(err error) bool {
+	write, ok := err.(*fs.PathError)
+	return ok && write.Path == os.Stdout.Name() && errors.Is(write, syscall.EPIPE)
+}
+
+// outlastHangUps keeps a server running through SIGHUP, which operators send after they edit a file.
+func outlastHangUps(log *slog.Logger) {
 	hangUps := make(chan os.Signal, 1)
 	signal.Notify(hangUps, syscall.SIGHUP)
 	go func() {

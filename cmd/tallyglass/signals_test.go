@@ -7,11 +7,15 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -57,5 +61,29 @@ func TestOnlyAnOrderToStopEndsAServer(t *testing.T) {
 	awaitRound()
 	for _, server := range servers {
 		server.interrupt() // this wants status 0, so none is taken for a leaver
+	}
+}
+
+func TestACommandThatPrintsForEverEndsQuietlyWithItsReader(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	reader, closed, _ := os.Pipe()
+	reader.Close()
+	defer closed.Close()
+	network := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli() - 60_000})
+	url, stop := apitest.Live(network, 1)
+	defer stop()
+	chain := chaintest.Must(beacon.ParseInfo(network.Info())).Hash().String()
+	for _, args := range [][]string{
+		{"watch", "--url", url, "--chain", chain, "--from", "1"},
+		{"devnet", "--dir", t.TempDir(), "--members", "4"},
+	} {
+		var said strings.Builder
+		cmd := exec.CommandContext(ctx, "tallyglass", args...)
+		cmd.Stdout, cmd.Stderr = closed, &said
+		if err := cmd.Run(); cmd.ProcessState.ExitCode() != 141 || strings.Contains(said.String(), "broken pipe") {
+			t.Errorf("%s: %v, after %q", args[0], err, &said)
+		}
 	}
 }

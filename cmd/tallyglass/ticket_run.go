@@ -133,15 +133,23 @@ type ticketWriter struct {
 	stdout io.Writer
 	count  int
 	render renderTicket
+
+	unprinted error // why the output ended early
 }
 
 type renderTicket func(position int, file, out io.Writer) error
 
+// writeTickets saves the whole file even if the output fails, since those who got a line of that are owed their ticket.
 func writeTickets(ctx context.Context, path string, stdout io.Writer, count int, render renderTicket) error {
-	return durable.ReplaceShared(path, ticketWriter{ctx, stdout, count, render}, 0o644)
+	t := &ticketWriter{ctx: ctx, stdout: stdout, count: count, render: render}
+	err := durable.ReplaceShared(path, t, 0o644)
+	if err == nil && t.unprinted != nil {
+		return fmt.Errorf("%s is whole, but not all of it was printed: %w", path, t.unprinted)
+	}
+	return err
 }
 
-func (t ticketWriter) WriteTo(file io.Writer) (written int64, _ error) {
+func (t *ticketWriter) WriteTo(file io.Writer) (written int64, _ error) {
 	const page = 512
 	pages := make([]struct{ file, out bytes.Buffer }, runtime.GOMAXPROCS(0))
 	for start := 0; start < t.count; start += page * len(pages) {
@@ -160,12 +168,14 @@ func (t ticketWriter) WriteTo(file io.Writer) (written int64, _ error) {
 			return written, err
 		}
 		for p := range pages {
-			n, fileErr := pages[p].file.WriteTo(file)
-			_, outErr := pages[p].out.WriteTo(t.stdout)
+			n, err := pages[p].file.WriteTo(file)
 			written += n
-			if err := cmp.Or(fileErr, outErr); err != nil {
+			if err != nil {
 				return written, err
+			} else if t.unprinted == nil {
+				_, t.unprinted = pages[p].out.WriteTo(t.stdout)
 			}
+			pages[p].out.Reset()
 		}
 	}
 	return written, nil

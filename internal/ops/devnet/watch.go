@@ -47,23 +47,23 @@ func (n *Net) Watch(ctx context.Context, out io.Writer, rehearsals ...string) er
 	defer watchers.Wait()
 	defer cancel()
 	defer started()
-	for {
+	for err == nil {
 		select {
 		case <-ctx.Done():
 			return nil
-		case err := <-refused:
-			return err
+		case err = <-refused:
 		case line := <-lines:
-			fmt.Fprintln(out, line)
+			_, err = fmt.Fprintln(out, line)
 		case r := <-rounds:
 			if starting.Err() == nil {
 				started()
 				fmt.Fprintf(out, invitation, firstURL, chain.Hash())
 			}
 			late := time.Since(r.Due).Round(time.Millisecond)
-			fmt.Fprintf(out, "round %d  %s  verified %v after it was due\n", r.Number, r.Randomness, late)
+			_, err = fmt.Fprintf(out, "round %d  %s  verified %v after it was due\n", r.Number, r.Randomness, late)
 		}
 	}
+	return err
 }
 
 const invitation = `
