@@ -686,7 +686,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [ZD1](bugs/ZD1-announced-draw-bound-early.md) | An announced draw was bound while its sales were open | fixed | a review |
 | [ZO1](bugs/ZO1-large-list-ignores-flags.md) | A list too large to import was bound against its flags | fixed | a tester |
 | [ZO2](bugs/ZO2-large-receipts-taken-for-a-list.md) | The page was red for a large batch's true receipts | fixed | a tester |
-| [YH1](bugs/YH1-closed-pipe-ends-a-command.md) | A closed pipe ended a command between showing a code and registering it | fixed | a review |
+| [YT1](bugs/YT1-claim-outruns-its-twin.md) | After a kill, a restart and a restore, no ticket of a batch had a receipt | fixed | a tester |
+| [YT2](bugs/YT2-closed-pipe-ends-a-command.md) | A closed pipe ended a command between showing a code and registering it | fixed | a tester |
 | [XL1b](bugs/XL1b-old-claim-changes-its-verdict.md) | With only an ID, an earlier draw's stripped workbook turned amber | fixed | a review |
 | [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
 | [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |

@@ -255,3 +255,33 @@ func TestAWriteThatFailsAtTheTwinIsTakenBack(t *testing.T) {
 		t.Errorf("the claim has %d draws, and the folder %d", saved, drawsIn(f, b))
 	}
 }
+
+// A kill can leave the twin a write behind the file, or only its name.
+func TestARestoreKeepsWhatWasClaimedAfterAKill(t *testing.T) {
+	t.Parallel()
+	c, _, _ := live(t, 1)
+	for _, written := range [][]string{{""}, {"", ".3"}} {
+		f := newFolder(t, c)
+		b, text := savedBatch(c, f.organiser, time.Now())
+		file := f.begin(b)
+		must(0, file.save(2))
+		must(b.Add(dice, nil, b.Ticket(0).Code.Closes()))
+		var last bytes.Buffer
+		must(b.Save(&last, 3))
+		for _, end := range written {
+			must(0, appendAt(file.path+end, last.Bytes(), int64(len(text))))
+		}
+		claimed := drawsIn(f, b)
+		for _, path := range []string{file.path, file.twin, f.pathOf(spareDir, b.ID())} {
+			must(0, os.WriteFile(path, text, 0o600))
+		}
+		if left := drawsIn(f, b); left != claimed {
+			t.Fatalf("the claim has %d draws, and the folder %d", claimed, left)
+		}
+		must(0, f.lock.release())
+		needReceipts(t, c, f.organiser, f.dir, b.Ticket(0).Code, b.Ticket(2).Code)
+		if left := must(f.waiting()); len(left) > 0 {
+			t.Errorf("%v are not retired", left)
+		}
+	}
+}

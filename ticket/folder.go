@@ -50,6 +50,7 @@ type batchCopy struct {
 	path  string
 	draws *draw.Batch // those that could be read, or nil
 	err   error       // why that is not all
+	text  []byte      // only until [folder.read] returns
 }
 
 func openFolder(ctx context.Context, dir string, organiser *draw.Organiser, chain beacon.Hash) (*folder, error) {
@@ -159,6 +160,7 @@ func (f *folder) namesIn(dir string) map[string]bool {
 }
 
 // read returns a batch's copies, of which the first has the most draws. It fails if none has any.
+// The first may then be claimed, since neither a power cut nor a restore can take its draws back.
 func (f *folder) read(id beacon.DrawID) ([]batchCopy, error) {
 	waiting, err := f.waiting()
 	paths := slices.Concat([]string{f.pathOf(retiredDir, id)}, waiting[id], []string{f.pathOf(spareDir, id)})
@@ -173,7 +175,12 @@ func (f *folder) read(id beacon.DrawID) ([]batchCopy, error) {
 		return nil, cmp.Or(err, ErrNotOurs)
 	} else if copies[0].draws == nil {
 		return nil, copies[0].err
-	} else if copies[0].err == nil {
+	}
+	f.keepTwin(id, copies[0])
+	for i := range copies {
+		copies[i].text = nil
+	}
+	if copies[0].err == nil {
 		return copies, nil
 	}
 	joined := copies[0] // which stays as well, since it may have been registered with its losses
@@ -183,6 +190,20 @@ func (f *folder) read(id beacon.DrawID) ([]batchCopy, error) {
 		}
 	}
 	return append([]batchCopy{joined}, copies...), nil
+}
+
+// keepTwin gives a copy the twin that a kill during its last write has denied it. A batch that is retired needs none,
+// and one that can get none is still claimed, or it would be void.
+func (f *folder) keepTwin(id beacon.DrawID, c batchCopy) {
+	twin := twinOf(f.pathOf(waitingDir, id), c.draws.Len())
+	for _, path := range []string{f.pathOf(retiredDir, id), twin} {
+		if _, err := os.Lstat(path); err == nil {
+			return
+		}
+	}
+	if err := writeWhole(twin, c.text); err != nil {
+		slog.Warn("a restore before its stamp could destroy a batch", "why", err)
+	}
 }
 
 // worth puts a longer copy first, and of two as long the sound one.
@@ -208,7 +229,7 @@ func (f *folder) readCopies(id beacon.DrawID, paths []string) (copies []batchCop
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			unread = append(unread, batchCopy{path: path, err: err})
 		} else if err == nil && !slices.ContainsFunc(texts, isSame) {
-			copies, texts = append(copies, batchCopy{path: path}), append(texts, text)
+			copies, texts = append(copies, batchCopy{path: path, text: text}), append(texts, text)
 		}
 	}
 	for i, text := range texts {

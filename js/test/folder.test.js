@@ -189,3 +189,21 @@ test("a running office asks for the lookahead again", async (t) => {
     assert.equal(mock.callCount(), 1);
   });
 });
+
+// A kill can leave the twin a write behind the file, or only its name.
+test("a restore keeps what was claimed after a kill", async (t) => {
+  for (const written of [[""], ["", ".1"]]) {
+    const folder = await newFolder(t);
+    const file = new BatchFile(batch.first(1), folder);
+    await file.save();
+    for (const end of written) fs.appendFileSync(file.path + end, batch.lines(1));
+    const claimed = (await folder.read(batch.claim))[0].batch.size;
+    for (const path of [file.path, `${file.path}.1`, folder.path("spare", batch.claim)]) {
+      fs.writeFileSync(path, batch.first(1).lines(0));
+    }
+    const [left] = await folder.read(batch.claim);
+    assert.equal(left.batch.size, claimed);
+    await folder.retire(batch.claim, left.path);
+    assert.equal((await folder.waiting()).size, 0);
+  }
+});

@@ -40,6 +40,21 @@ export async function extend(path: string, original: string): Promise<void> {
   if (size === 0) await syncName(path);
 }
 
+/** The file gets its name only once all of it is on the disk. */
+export async function writeWhole(path: string, bytes: Uint8Array): Promise<void> {
+  const temporary = `${path}.tmp`;
+  try {
+    await rm(temporary, { force: true });
+    await append(temporary, bytes, 0);
+    await rename(temporary, path);
+    await syncName(path);
+  } finally {
+    await rm(temporary).catch(() => {});
+  }
+}
+
+export const twinOf = (path: string, draws: number) => `${path}.${draws}`;
+
 async function shorten(path: string, size: number): Promise<void> {
   if ((await lstat(path)).size < size) return;
   await truncate(path, size);
@@ -69,7 +84,7 @@ export class BatchFile {
     readonly batch: Batch,
     readonly folder: Folder,
   ) {
-    this.#twin = `${this.path}.0`;
+    this.#twin = twinOf(this.path, 0);
   }
 
   get path(): string {
@@ -127,7 +142,7 @@ export class BatchFile {
 
   async #append(bytes: Uint8Array, count: number): Promise<void> {
     for (const path of [this.path, this.#twin]) await append(path, bytes, this.#size);
-    const next = `${this.path}.${count}`;
+    const next = twinOf(this.path, count);
     await rename(this.#twin, next);
     this.#twin = next;
     await syncName(next);

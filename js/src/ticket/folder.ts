@@ -1,11 +1,11 @@
 // Where an office keeps its batches. The files are the same as those of the Go package.
-import { copyFile, link, lstat, mkdir, readdir, readFile, realpath, rename, rm } from "node:fs/promises";
+import { link, lstat, mkdir, readdir, readFile, realpath, rm } from "node:fs/promises";
 import { concat, toHex, u32 } from "../bytes.js";
 import type { Organiser } from "../draw/organiser.js";
 import { malformed, TallyglassError, within } from "../errors.js";
 import { MINUTE } from "../registry/id.js";
 import { Batch } from "./batch.js";
-import { extend, sync } from "./file.js";
+import { extend, sync, twinOf, writeWhole } from "./file.js";
 import { type FolderLock, lockFolder } from "./lock.js";
 import { idOf } from "./parts.js";
 
@@ -100,22 +100,42 @@ export class Folder {
     return claims;
   }
 
-  /** A batch's copies, of which the first has the most draws. It fails if there are only unreadable ones. */
+  /**
+   * A batch's copies, of which the first has the most draws. It fails if there are only unreadable ones. The first may
+   * then be claimed, since neither a power cut nor a restore can take its draws back.
+   */
   async read(claim: string): Promise<Copy[]> {
-    const copies = await this.#readCopies(claim);
+    const { copies, files } = await this.#readCopies(claim);
     for (const { error } of copies) {
       if (error && !(error instanceof NoDraws)) console.warn(`a batch's file cannot be read whole: ${error.message}`);
     }
     copies.sort((a, b) => worth(b) - worth(a));
-    if (copies.length > 0 && !copies[0].batch) throw copies[0].error;
-    if (!copies[0]?.error) return copies;
+    if (copies.length === 0) return copies;
+    if (!copies[0].batch) throw copies[0].error;
+    await this.#keepTwin(copies[0].batch, files.get(copies[0].path)!);
+    if (!copies[0].error) return copies;
     // The damaged one stays as well, since it may have been registered with its losses.
     const batch = copies.flatMap(({ batch }) => batch ?? []).reduce((joined, other) => joined.filledFrom(other));
     return [{ ...copies[0], batch }, ...copies];
   }
 
+  /**
+   * Gives a file the twin that a kill during its last write has denied it. A batch that is retired needs none, and one
+   * that can get none is still claimed, or it would be void.
+   */
+  async #keepTwin({ claim, size }: Batch, file: Uint8Array): Promise<void> {
+    const twin = twinOf(this.path("waiting", claim), size);
+    for (const path of [this.path("done", claim), twin]) if (await lstat(path).catch(() => false)) return;
+    try {
+      await this.make();
+      await writeWhole(twin, file);
+    } catch (error) {
+      console.warn(`a restore before its stamp could destroy a batch: ${(error as Error).message}`);
+    }
+  }
+
   /** It passes over files that are missing, or the same as an earlier one. */
-  async #readCopies(claim: string): Promise<Copy[]> {
+  async #readCopies(claim: string): Promise<{ copies: Copy[]; files: Map<string, Uint8Array> }> {
     const [copies, retired]: [Copy[], string] = [[], this.path("done", claim)];
     const files = new Map<string, Uint8Array>();
     for (const path of [retired, ...((await this.waiting()).get(claim) ?? []), this.path("spare", claim)]) {
@@ -135,7 +155,7 @@ export class Folder {
       for (const head of heads) batch ??= this.#parse(claim, path, concat(head, file.subarray(head.length))).batch;
       copies.push({ ...copy, batch });
     }
-    return copies;
+    return { copies, files };
   }
 
   #parse(claim: string, path: string, file: Uint8Array): Copy {
@@ -155,17 +175,14 @@ export class Folder {
    */
   async retire(claim: string, path: string): Promise<void> {
     const retired = this.path("done", claim);
-    const temporary = `${retired}.tmp`;
     try {
       if (await lstat(retired).then(() => false, isMissing)) {
         await this.keepSpare(claim, path);
-        await copyFile(path, temporary);
-        await sync(temporary);
-        await rename(temporary, retired);
+        await writeWhole(retired, await readFile(path));
       }
       for (const other of (await this.waiting()).get(claim) ?? []) await this.#drop(claim, other);
     } catch {
-      await rm(temporary).catch(() => {});
+      // It stays where it is.
     }
   }
 

@@ -15,7 +15,6 @@ declare module "node:fs/promises" {
   export function lstat(path: string): Promise<{ size: number; mtimeMs: number; isDirectory(): boolean }>;
   export function stat(path: string, options: { bigint: true }): Promise<{ dev: bigint; ino: bigint }>;
   export function link(from: string, to: string): Promise<void>;
-  export function copyFile(from: string, to: string): Promise<void>;
   export function truncate(path: string, size: number): Promise<void>;
   export function realpath(path: string): Promise<string>;
   export function rmdir(path: string): Promise<void>;

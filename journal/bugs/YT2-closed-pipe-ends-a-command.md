@@ -1,6 +1,6 @@
-# YH1: A closed pipe ended a command between showing a code and registering it
+# YT2: A closed pipe ended a command between showing a code and registering it
 
-**State:** fixed. **Found by:** a review. **Test:** `guide_tickets.txt`, `TestACommandThatPrintsForEverEndsQuietlyWithItsReader`
+**State:** fixed. **Found by:** a review and a tester. **Test:** `guide_tickets.txt`, `TestACommandThatPrintsForEverEndsQuietlyWithItsReader`
 
 **How it showed.** With 5,000 plans, `ticket batch | head -1` printed a code, and ended without a word. The batch was not registered, and had no `tickets.jsonl`.
 `ticket run | head -1` left no receipts. `draw commit 2>&1 | head -1` showed an ID, and saved no plan. Each was seen once on a devnet, and not after the fix.
