@@ -12,7 +12,7 @@ The cost is that a restarted mirror with neither gives 503, where it served unti
 
 **Fix.** Beside the clock, a mirror must have heard an upstream, and hold what any has proved. It asks all of them until then, since the three that it has chosen may be dead.
 The first to answer may lie, so each of them must also have answered or failed, or have been silent for 2 s.
-A member had the same flaw. It must now have heard from f + 1 others who are no further, or have opened a round from shares, or had a halt confirmed. One without a seat must have copied a round.
+A member had the same flaw. It must now have heard from f + 1 others who are no further, or have opened a round from shares, or had a halt confirmed. [So must one without a seat](YH2-member-with-no-seat-takes-rounds-back.md).
 When the clock is set right, so is the time of the start.
 
 **What is left.** An old folder, a slow clock and upstreams of which only liars answer within 2 s still take rounds back, until an honest source is heard. The last test shows that, and is expected to fail.

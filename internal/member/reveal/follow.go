@@ -22,10 +22,19 @@ const (
 func (s *Service) follow(ctx context.Context, random *rand.Rand) {
 	s.active.Store(false)
 	timer := time.NewTimer(0)
+	level := map[int]bool{} // the peers that have given all that they had, and had no more than this member
 	receive := func(from int, message wire.Message) error {
-		if openings, ok := message.(*wire.Openings); ok && s.copyOpenings(ctx, openings) {
-			s.corroborated = true
+		openings, ok := message.(*wire.Openings)
+		if !ok {
+			return nil
+		}
+		if s.copyOpenings(ctx, openings) {
 			s.askIfDue(from)
+		}
+		count := uint64(len(openings.Points) / curve.G1Size)
+		if count > 0 && count < openingsPerMessage && openings.First+count <= s.Next() {
+			level[from] = true
+			s.corroborated = s.corroborated || len(level) > spec.Faults(s.Chain.CommitteeOfRound(s.Next()).Size())
 		}
 		return nil
 	}
@@ -38,7 +47,10 @@ func (s *Service) follow(ctx context.Context, random *rand.Rand) {
 		case <-timer.C:
 			peers := s.Net.Peers()
 			random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-			s.askIfDue(peers[:min(len(peers), followPeers)]...)
+			if s.corroborated || s.overdue() > spec.LateAfter {
+				peers = peers[:min(len(peers), followPeers)]
+			}
+			s.askIfDue(peers...)
 			timer.Reset(s.untilNextQuestion())
 		}
 		head := s.Store.Head()
@@ -54,8 +66,9 @@ func (s *Service) follow(ctx context.Context, random *rand.Rand) {
 // overdue returns how long ago the oldest unopened round was due.
 func (s *Service) overdue() time.Duration { return s.Now().Sub(s.Chain.Due(s.Next())) }
 
+// askIfDue goes by the clock only once the others have shown that this member is not far behind with a slow one.
 func (s *Service) askIfDue(peers ...int) {
-	if s.overdue() >= 0 {
+	if s.overdue() >= 0 || !s.corroborated {
 		s.Net.Send(&wire.WantRounds{First: s.Next()}, peers...)
 	}
 }

@@ -54,7 +54,7 @@ type Service struct {
 	next               atomic.Uint64
 	lastOpened         atomic.Uint64 // the newest round that was opened here, and not skipped
 	caughtUpAt         atomic.Int64  // the newest round when last caught up, or -1
-	corroborated       bool          // a machine has been [Machine.Corroborated], or follow has copied a round
+	corroborated       bool          // a machine has been [Machine.Corroborated], or follow has heard as much
 	lost               *lostRounds
 	// levelAt is when the store last got a new round, or the others last confirmed that there is none.
 	levelAt    atomic.Pointer[time.Time]

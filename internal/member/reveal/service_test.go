@@ -276,6 +276,37 @@ func TestAMemberWithASlowClockIsNotCaughtUpUntilItHasHeardTheOthers(t *testing.T
 	}
 }
 
+// The others are further than one message reaches, and the first to answer has fallen behind too.
+func TestAMemberWithNoSeatTakesNoSingleAnswerForTheNewestRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const newest = openingsPerMessage + 8
+		c := newCluster(t, 9)
+		slow, behind := c.hosts[0], c.hosts[1]
+		var openings []spec.Opening
+		for round := range uint64(newest) {
+			openings = append(openings, c.opening(round+1))
+		}
+		c.justAfter(newest)
+		for id, held := range []int{2, 4, newest, newest} {
+			c.must(c.hosts[id].store.PutOpenings(1, openings[:held]...))
+		}
+		behind.mute, c.hosts[2].delay, c.hosts[3].delay = true, 100*time.Millisecond, 100*time.Millisecond
+		slow.clockLag, slow.seatless = (newest-3)*c.Period(), true
+		for _, h := range slices.Backward(c.hosts) {
+			h.start()
+		}
+		for range 600 {
+			time.Sleep(10 * time.Millisecond)
+			if held := slow.store.Head().Round; held < newest && slow.service.CaughtUp() {
+				t.Fatalf("it is caught up with round %d", held)
+			}
+		}
+		if !slow.service.CaughtUp() {
+			t.Error("it never catches up")
+		}
+	})
+}
+
 // Member 0 has an empty disk, and by its clock the chain has not begun. In the second case that is so.
 func TestAMemberBelievesThatTheChainHasNotBegunOnlyIfTheOthersSaySo(t *testing.T) {
 	for _, begun := range []bool{true, false} {
