@@ -19,6 +19,7 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 func TestThroughNginx(t *testing.T) {
@@ -335,5 +336,24 @@ func TestNginxRefusesBadRequestsWithProblemDocuments(t *testing.T) {
 		if a.Body.Close(); a.StatusCode != status || a.Header.Get("Content-Type") != "application/problem+json" {
 			t.Errorf("%.20q gives %d with %v", request, a.StatusCode, a.Header)
 		}
+	}
+}
+
+// The second mirror is as if paused: its kernel accepts connections, and nothing answers.
+func TestNginxPassesOverAPausedMirror(t *testing.T) {
+	if known.Bug(t, "YS3", "a read hangs") {
+		return
+	}
+	s, paused := start(t), apitest.Listen()
+	defer paused.Close()
+	s.Open(1)
+	url := apitest.Nginx(t, s.URL, "keepalive 1024;", fmt.Sprintf("server %v max_fails=0; keepalive 1024;", paused.Addr()))
+	reader := http.Client{Timeout: 5 * time.Second}
+	for range 2 {
+		answer, err := reader.Get(url + "/v1/rounds/latest")
+		if err != nil {
+			t.Fatalf("a read hangs: %v", err)
+		}
+		answer.Body.Close()
 	}
 }

@@ -1,33 +1,36 @@
-package mirror
+package mirror_test
 
 import (
-	"context"
-	"slices"
+	"errors"
+	"net/http"
+	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/internal/upstream"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
 )
 
-func TestUpstreamsThatHangLeaveTimeToStartWithinFiveSeconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for _, hung := range []int{4, 9, 39} {
-			var c Config
-			for range 2*hung + 1 {
-				c.Upstreams = append(c.Upstreams, new(upstream.Server))
-			}
-			began := time.Now()
-			_, err := c.insistOnChain(t.Context(), func(ctx context.Context, s *upstream.Server) (*spec.Chain, error) {
-				if slices.Index(c.Upstreams, s) < hung {
-					<-ctx.Done()
-				}
-				return nil, ctx.Err()
-			})
-			if took := time.Since(began) + firstWordWait; err != nil || took > 4*time.Second {
-				t.Errorf("with %d hung, the waits alone took %v: %v", hung, took, err)
-			}
+// A proxy in front of it can then go on to another mirror.
+func TestAMirrorThatLacksTheGenesisKeepsNoReaderWaiting(t *testing.T) {
+	node := apitest.Start(t)
+	node.Open(4)
+	reachable := make(chan struct{})
+	far := proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
+		select {
+		case <-reachable:
+		case <-r.Context().Done():
 		}
+		return body
 	})
+	m := start(t, config(t.TempDir(), node.Now, far))
+	reader := http.Client{Timeout: 30 * time.Second}
+	if answer, err := reader.Get(m.url + "/healthz"); err == nil {
+		answer.Body.Close()
+		t.Errorf("it answers with status %d", answer.StatusCode)
+	} else if os.IsTimeout(errors.Unwrap(err)) {
+		t.Error("the request hangs")
+	}
+	close(reachable)
+	apitest.Eventually(t, "it serves", func() bool { return apitest.Get(m.url+"/healthz").Status != 0 })
+	m.matches(4)
 }

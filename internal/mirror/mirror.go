@@ -307,13 +307,13 @@ func (c Config) fetchChain(ctx context.Context) (*spec.Chain, error) {
 	if c.Chain != nil {
 		return c.Chain, nil
 	}
+	defer turnAway(c.Listener, genesisWait)()
 	return c.insistOnChain(ctx, func(ctx context.Context, s *upstream.Server) (*spec.Chain, error) {
 		return s.Chain(ctx, c.Hash)
 	})
 }
 
-// insistOnChain asks each upstream again without regard to the others, since a mirror that lacks the genesis too
-// keeps a request waiting.
+// insistOnChain asks each upstream again without regard to the others, since one may keep a request waiting.
 func (c Config) insistOnChain(
 	ctx context.Context, ask func(context.Context, *upstream.Server) (*spec.Chain, error),
 ) (*spec.Chain, error) {

@@ -46,7 +46,7 @@ func TestAMirrorRemembersWhatItHasFollowed(t *testing.T) {
 	}
 }
 
-// The other upstream is a mirror that lacks the genesis too, and so keeps the request waiting.
+// The other upstream keeps the request waiting, as does a mirror that has just started with no genesis.
 func TestAnUpstreamIsAskedForTheGenesisAgainWhileAnotherHangs(t *testing.T) {
 	node := apitest.Start(t)
 	node.Open(4)

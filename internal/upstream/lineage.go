@@ -32,8 +32,7 @@ func (s *Server) Lineage(ctx context.Context, c *spec.Chain, keep func(*spec.Lin
 	})
 }
 
-// Following repeats a fetch from a server for as long as its answer needs more lineage, and the server
-// gives that. A server has a handover before anything that needs it, so one that gives none has lied.
+// Following repeats a fetch from a server for as long as its answer needs more lineage, and the server gives that.
 func Following[T any](
 	ctx context.Context, s *Server, c *spec.Chain, keep func(*spec.Lineage) error, fetch func() (T, error),
 ) (none T, err error) {
@@ -43,11 +42,30 @@ func Following[T any](
 		if !errors.Is(err, spec.ErrUnknownCommittee) {
 			return answer, err
 		}
-		if err := s.Lineage(ctx, c, keep); err != nil {
+		if err := s.lineageBeyond(ctx, c, before, keep); err != nil {
 			return none, err
 		}
-		if c.Newest() == before {
-			return none, fmt.Errorf("%w answer: its server's lineage does not lead to its committee", spec.ErrInvalid)
+	}
+}
+
+// lineageBeyond fails unless the chain gets a later committee. A server has a handover before anything that needs it,
+// so one that names a total and gives none has lied. But one URL may stand for several mirrors, which answer in turn,
+// and one that names no total says that it may be behind.
+func (s *Server) lineageBeyond(
+	ctx context.Context, c *spec.Chain, known *spec.Committee, keep func(*spec.Lineage) error,
+) error {
+	const turns = 3
+	for range turns {
+		var hasTotal bool
+		err := s.Lineage(ctx, c, func(l *spec.Lineage) error {
+			hasTotal = l.Total != spec.UnknownTotal
+			return keep(l)
+		})
+		if err != nil || c.Newest() != known {
+			return err
+		} else if hasTotal {
+			return fmt.Errorf("%w answer: its server's lineage does not lead to its committee", spec.ErrInvalid)
 		}
 	}
+	return errors.New("its lineage is behind its answer, and it says that it has not caught up")
 }

@@ -16,4 +16,4 @@ We first changed those too. An independent review found the leaver's test as str
 **A mirror once took 4 s to stop,** with an HTTP server that has since been replaced. It no longer shows: ten stops of a real mirror with 600 waits, streams and half-sent requests each took under 0.25 s.
 
 **Round 1 has come 4.3 to 5.6 s late** in `power-cut`, `bad-proposals` and `flap`, once each and before any fault. The machine was overloaded each time, and the last two chains were late in the same second.
-That points to a stall of the whole machine, but the cause is not proved, and no test shows it. Round 1 was on time in all of [KB11](KB11-flood-slows-heights.md)'s runs of 16 members on one core.
+That points to a stall of the whole machine, so the known issues count it under [KB10](KB10-crowded-cores-at-120.md). But the cause is not proved, and no test shows it. Round 1 was on time in all of [KB11](KB11-flood-slows-heights.md)'s runs of 16 members on one core.

@@ -10,4 +10,6 @@ All 1,129 tickets in Go, and all 457 in Node, were withheld for good. That happe
 **Fix.** In both languages, an office that reads an unretired batch first gives the longest copy a twin, if no file has that count of draws in its name.
 Writing the twin first would not do, since a kill before its renaming leaves the same state. The tester's script then lost nothing, in Go and in Node, and over a running office in Go (one run of each).
 
+A restore over an office that has read a batch from its folder can still leave a short file in `done`. The twin then stays in `waiting`, and gives the receipts.
+
 **Cost.** One more copy of a batch, written once after such a kill. If the disk refuses it, the office warns and still sends the claim, since the batch would otherwise be void.
