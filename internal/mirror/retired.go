@@ -29,6 +29,10 @@ func (c Config) checkRetiredDir() error {
 // serveRetired answers as in a halt that never ends: the last round is the latest,
 // and later ones are not found. It fetches nothing and drops nothing.
 func (m *mirror) serveRetired(ctx context.Context) error {
+	// Shares that were dropped earlier are gone for good, and are not holes that a reader should wait for.
+	if err := m.store.PruneShares(m.store.LastPruned()); err != nil {
+		return err
+	}
 	last := m.store.Head().Round
 	if last == 0 {
 		return fmt.Errorf("%s holds no round to serve; check --dir", m.Dir)

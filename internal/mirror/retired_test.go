@@ -46,3 +46,24 @@ func TestARetiredMirrorThatHasLostItsLineageNamesNoTotal(t *testing.T) {
 		want([]byte(`{"handovers":[]}` + "\n"))
 	}
 }
+
+func TestARetiredMirrorSaysThatDroppedSharesAreGone(t *testing.T) {
+	t.Parallel()
+	node, dir := apitest.Start(t), t.TempDir()
+	node.Open(12)
+	c := config(dir, node.Now, node.URL)
+	c.KeepShares = 4 * net.Period()
+	m := start(t, c)
+	m.awaitStatus("/v1/epochs/2/shares", 410)
+	m.awaitStatus("/v1/epochs/5/shares", 200)
+	m.matches(12)
+	m.stop()
+	for range 2 {
+		m = start(t, config(dir, node.Now))
+		m.awaitStatus("/v1/epochs/5/shares", 200)
+		if a := apitest.Get(m.url + "/v1/epochs/2/shares"); a.Status != 410 {
+			t.Errorf("dropped shares get %d %s", a.Status, a.Body)
+		}
+		m.stop()
+	}
+}

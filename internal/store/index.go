@@ -148,7 +148,7 @@ func (t *table) load() error {
 	c := &contents{held: held, damaged: x.held.minus(held), end: max(x.end, held.end())}
 	t.contents.Store(c)
 	t.reportDamage(c.damaged)
-	t.openZones, t.reach = x.openZones, x.reach
+	t.openZones, t.reach, t.lastFloor = x.openZones, x.reach, x.floor
 	if c.end > t.reach {
 		t.reach = t.zoneOf(c.end - 1).End
 	}

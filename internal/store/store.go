@@ -275,6 +275,9 @@ func (s *Store) PruneShares(before uint64) error {
 	return s.tables[Shares].prune(before)
 }
 
+// LastPruned returns the epoch before which shares had been given up when the store was opened.
+func (s *Store) LastPruned() uint64 { return s.tables[Shares].lastFloor }
+
 func (s *Store) get(kind Kind, number uint64) ([]byte, error) {
 	if number+1 == 0 {
 		return nil, ErrNotFound // no span holds it

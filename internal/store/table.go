@@ -19,6 +19,8 @@ type table struct {
 	store    *Store
 	contents atomic.Pointer[contents]
 
+	lastFloor uint64 // of the last run; a new one begins with none, so that a mirror can fetch those records again
+
 	damagedTotal atomic.Uint64
 	scrubNext    atomic.Uint64 // the number at which the scrub goes on
 	scrubPasses  atomic.Uint64
