@@ -10,7 +10,7 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 )
 
-// The other upstream is a mirror that lacks the genesis too, and so keeps the request waiting.
+// The other upstream keeps the request waiting, as does a mirror that has just started with no genesis.
 func TestAnUpstreamIsAskedForTheGenesisAgainWhileAnotherHangs(t *testing.T) {
 	node := apitest.Start(t)
 	node.Open(4)
