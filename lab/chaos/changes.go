@@ -43,7 +43,8 @@ type changes struct {
 	known     uint64        // the number of the newest committee that the script has taken in
 	sealed    []spec.Header // the newest, before each request
 	swaps     []swap
-	spare     Members // newcomers that have yet to be used
+	spare     Members   // newcomers that have yet to be used
+	onCards   spec.Hash // the chain that newcomers' cards name; without it they tell nobody their addresses
 }
 
 // A folder holds one set of node keys.
@@ -99,11 +100,11 @@ func (r *Run) Newcomers(count int) (m Members) {
 	return m
 }
 
-// newMachine gives only the new machines each other's addresses. No old member is ever told one.
+// newMachine gives only the new machines each other's addresses. No old member's list is ever edited.
 func (r *Run) newMachine(name, seat string) int {
 	p, err := r.Net.Spare(name)
 	r.must(err)
-	_, err = keyfolder.Keygen(p.Keys, seat, p.PeerAddress())
+	_, err = keyfolder.Holder{Name: seat, Address: p.PeerAddress(), Chain: r.changes.onCards}.Keygen(p.Keys)
 	r.must(err)
 	i := len(r.states)
 	r.Net.Members, r.states = append(r.Net.Members, p), append(r.states, state{absent: true})

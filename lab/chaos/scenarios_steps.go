@@ -17,9 +17,21 @@ func stepScenarios() []Scenario {
 	return []Scenario{
 		atEachStep("handover-power", "every member loses power", cutPower, func(r *Run) { r.Mount(r.everybody()) }),
 		atEachStep("handover-split", "the network splits in two, and f stay cut off,", splitInTwo, anywhere),
-		atEachStep("handover-wipe", "f members lose their disks", lose(DataOnly), anywhere),
-		atEachStep("handover-amnesia", "f members lose their disks and signing records", lose(WithRecord), anywhere),
+		withCards(atEachStep("handover-wipe", "f members lose their disks", lose(DataOnly), anywhere)),
+		withCards(atEachStep("handover-amnesia", "f members lose their disks and signing records", lose(WithRecord),
+			anywhere)),
 	}
+}
+
+// withCards makes newcomers' cards as "keygen --join" does, so that the others learn their addresses.
+// An emptied member needs f + 1 peers that it can call, and by the last handover its list may have only f left.
+func withCards(s Scenario) Scenario {
+	setup := s.Setup
+	s.Setup = func(r *Run) {
+		r.changes.onCards = r.Net.Chain.Hash()
+		setup(r)
+	}
+	return s
 }
 
 // A blow is a fault and its repair. sealed is what [Run.Sealed] gave a little before.

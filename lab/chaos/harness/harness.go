@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/addresses"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
@@ -122,6 +123,8 @@ func Run(ctx context.Context, c Config) (err error) {
 		return conditions.read().RiggingAt(height).apply(fair)
 	}
 	n.Dial, n.Contacts = directory.Dial, directory.Names
+	n.Book, n.Address = addresses.NewBook(c.Keys, directory.Listed), addresses.Own("", c.Keys, n.Chain)
+	directory.Learned = n.Book.Learned
 	if self >= 0 && (c.Wired || c.Network.LongestDelay() > 0) {
 		n.Dial = func(ctx context.Context, name string) (net.Conn, error) {
 			peer := conditions.read().Number(n.Chain, name)
