@@ -80,3 +80,45 @@ func TestALineThatKeepsGrowingIsBounded(t *testing.T) {
 		}
 	})
 }
+
+// afterABurst makes 1,000 reads at once at a mirror that answers two a second, and two minutes later some more at a
+// steady rate. It returns how many are waiting after the last has come, and how many have failed.
+func afterABurst(t *testing.T, more int, every time.Duration) (waiting, failed int64) {
+	advanceTo(2000)
+	c := startMirrors(t, 1, slow(2*time.Second, always(200, nil))).client()
+	var unended, unanswered atomic.Int64
+	var reads sync.WaitGroup
+	for i := range 1000 + more {
+		if i == 1000 {
+			time.Sleep(2 * time.Minute)
+		} else if i > 1000 {
+			time.Sleep(every)
+		}
+		unended.Add(1)
+		reads.Go(func() {
+			if _, err := c.Transcript(t.Context(), uint64(1+i)); !errors.Is(err, beacon.ErrMalformed) {
+				unanswered.Add(1)
+			}
+			unended.Add(-1)
+		})
+	}
+	waiting = unended.Load()
+	reads.Wait()
+	return waiting, unanswered.Load()
+}
+
+func TestALineThatGrowsBelowAnEarlierPeakIsBounded(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		if waiting, _ := afterABurst(t, 500, 400*time.Millisecond); waiting > 85 {
+			t.Errorf("%d reads wait, which is more than come in 30 s", waiting)
+		}
+	})
+}
+
+func TestALineThatShrinksFailsNoReadThoughMoreCome(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		if _, failed := afterABurst(t, 300, time.Second); failed > 0 {
+			t.Errorf("%d reads failed", failed)
+		}
+	})
+}

@@ -86,10 +86,8 @@ type line struct {
 	reads, pressing list.List // of turns; the second has those that are no reads
 	lookUps         int       // of draws, that have a connection
 	dialling        int
-	looksAgain      bool // a timer is set for that
-
-	longest int           // the most reads that have waited since none did,
-	grewAt  time.Duration // and when there were last so many
+	looksAgain      bool   // a timer is set for that
+	growth          growth // of the reads
 
 	prompt                bool          // whether the last answer was, and no burst has been dialled for since
 	handshake             time.Duration // how long the last took
@@ -97,6 +95,29 @@ type line struct {
 	dialledAt, answeredAt time.Duration // when one last ended, and when an answer last began
 	redialAt              time.Duration
 }
+
+// A growth tells a line that keeps growing from a burst that is being worked off. It remembers lengths for one or two
+// spans of [idleLimit], or an old burst would excuse any line that is shorter.
+type growth struct {
+	at           time.Duration // when the line last reached the greatest length that is remembered
+	spanAt       time.Duration // when the present span began
+	most, before int           // the greatest length in that span, and in the one before
+}
+
+func (g *growth) noteArrival(length int, now time.Duration) {
+	if length == 0 {
+		g.spanAt, g.most, g.before = now, 0, 0
+	} else if now-g.spanAt >= idleLimit {
+		g.spanAt, g.most, g.before = now, 0, g.most
+	}
+	g.most = max(g.most, length)
+	if length >= max(g.most, g.before) {
+		g.at = now
+	}
+}
+
+// noteEnded keeps a read that was ended unanswered from making the line seem to shrink.
+func (g *growth) noteEnded() { g.most, g.before = g.most-1, g.before-1 }
 
 // errQueued ends a request that was never sent, while its server was answering others. Unlike a silent
 // server, that one might well have had the answer.
@@ -111,13 +132,10 @@ func (l *line) await(ctx context.Context, path string) (*turn, error) {
 	}
 	var place *list.Element
 	l.change(func() {
-		if l.reads.Len() == 0 {
-			l.longest = 0
+		if queue == &l.reads {
+			l.growth.noteArrival(l.reads.Len(), t.since)
 		}
 		place = queue.PushBack(t)
-		if l.reads.Len() >= l.longest {
-			l.longest, l.grewAt = l.reads.Len(), t.since
-		}
 	})
 	select {
 	case <-t.over:
@@ -200,8 +218,9 @@ func (l *line) serve(queue *list.List, now time.Duration, may func(*turn) bool) 
 		switch free := slices.IndexFunc(l.conns, (*connection).isFree); {
 		case now-max(t.since, t.excusedAt, l.answeredAt) >= timeout:
 			end(queue, place, context.DeadlineExceeded)
-		case l.grewAt-t.since >= idleLimit: // a burst may take its time, but a line that keeps growing needs a bound
+		case l.growth.at-t.since >= idleLimit: // a burst may take its time, but a line that keeps growing needs a bound
 			end(queue, place, errQueued)
+			l.growth.noteEnded()
 		case free < 0:
 			return
 		case may(t):

@@ -1,6 +1,6 @@
 # G7: A burst of reads fails though every mirror is well
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestABurstOf200ReadsSucceeds`, `TestABurstOf1000ReadsSucceeds`, `TestAMirrorsDistanceIsNotTakenForItsLoad`, `TestABurstAtADistantMirrorIsAnswered`, `TestALineThatKeepsGrowingIsBounded`; `TestABurstAtADistantMirrorIsAnsweredInTime` is expected to fail
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestABurstOf200ReadsSucceeds`, `TestABurstOf1000ReadsSucceeds`, `TestAMirrorsDistanceIsNotTakenForItsLoad`, `TestABurstAtADistantMirrorIsAnswered`, `TestALineThatKeepsGrowingIsBounded`, `TestALineThatGrowsBelowAnEarlierPeakIsBounded`, `TestALineThatShrinksFailsNoReadThoughMoreCome`; `TestABurstAtADistantMirrorIsAnsweredInTime` is expected to fail
 
 **How it showed.** At mirrors 100 ms away, 19 of 200 reads that were made at once failed with "no answer in time", and over 800 of 1,000.
 
@@ -12,7 +12,10 @@ The way there and back does not count. It is measured as the least time that a s
 
 A read also failed once it had queued for 30 s, though its line was moving. It now fails only if the line is still growing 30 s after it came. So a burst of any size is answered, and the line of a program that always reads too fast stays bounded.
 
-**Cost.** A burst costs up to 47 more handshakes at a mirror in 30 s, and their places until they have been idle that long. Its last read waits for all before it, unless its context ends.
+Growth is judged against the greatest length of the last 30 to 60 s. A review found that it had been judged against all time since the line was empty, so an old burst excused any shorter line.
+In the test, 865 reads then waited, for seven minutes each. The TypeScript client has no such limit: its reads wait for as long as their server answers.
+
+**Cost.** A burst costs up to 47 more handshakes at a mirror in 30 s, and their places until they have been idle that long. Its last read waits for all before it, unless its context ends, or a second burst makes the line grow again over 30 s later.
 
 **What is left.** Thousands of reads at once take over 5 s, and so do hundreds at mirrors that take over half a second beyond the way there. Behind a proxy, only the way to the proxy is known.
 Reads that come faster than they are answered for over 30 s fail with `ErrUnavailable`, whose text says that the client had too many requests.
