@@ -50,10 +50,11 @@ func withEachThief(t *testing.T, name string, play func(*testing.T, uint64, []se
 	}
 }
 
-func TestAFailureCoversNoLaterRead(t *testing.T) {
-	for _, later := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
+// wantLaterReadsHeard has the good mirror come back for a second read, at each of some pauses after the first.
+func wantLaterReadsHeard(t *testing.T, meanwhile server, pauses ...time.Duration) {
+	for _, later := range pauses {
 		withEachThief(t, later.String(), func(t *testing.T, round uint64, thieves []server, bound time.Duration) {
-			mirror, backIn := comingBack(dead, bound-step)
+			mirror, backIn := comingBack(meanwhile, bound-step)
 			c := newClientOf(changing(), newFleet(append(thieves, mirror)...))
 			c.Get(t.Context(), round)
 			time.Sleep(later)
@@ -62,6 +63,10 @@ func TestAFailureCoversNoLaterRead(t *testing.T) {
 			wantNoForgery(t, r, err)
 		})
 	}
+}
+
+func TestAFailureCoversNoLaterRead(t *testing.T) {
+	wantLaterReadsHeard(t, dead, 300*time.Millisecond, 3*time.Second)
 }
 
 func TestALaterReadWithoutAMajorityHasTheWholePatience(t *testing.T) {
@@ -193,17 +198,7 @@ func TestAWaitAfterABreakHearsAMirrorThatIsBackJustBeforeTheRound(t *testing.T) 
 
 // The first request stays lost, and runs out after 10 s.
 func TestASilenceCoversNoLaterRead(t *testing.T) {
-	for _, later := range []time.Duration{300 * time.Millisecond, 3 * time.Second, 9300 * time.Millisecond} {
-		withEachThief(t, later.String(), func(t *testing.T, round uint64, thieves []server, bound time.Duration) {
-			mirror, backIn := comingBack(silent, bound-step)
-			c := newClientOf(changing(), newFleet(append(thieves, mirror)...))
-			c.Get(t.Context(), round)
-			time.Sleep(later)
-			backIn(0)
-			r, err := c.Get(t.Context(), round)
-			wantNoForgery(t, r, err)
-		})
-	}
+	wantLaterReadsHeard(t, silent, 300*time.Millisecond, 3*time.Second, 9300*time.Millisecond)
 }
 
 func TestABusyReaderKeepsAskingASilentMirrorAndWaitsForItOnce(t *testing.T) {
