@@ -157,7 +157,7 @@ func (h *holding) take(a *lease.Answer) {
 			h.sealed = a.Sealed
 			h.hearObjections(a)
 		}
-		c.noteNewest(h.sealed) // that seal may have come since the status
+		c.noteNewest(c.servers[h.mirror], h.sealed) // that seal may have come since the status
 		if !slices.ContainsFunc(a.Copies(), h.isFalse) && a.Kind != lease.KindOpenings {
 			h.tell(a)
 		}

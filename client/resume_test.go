@@ -107,3 +107,58 @@ func wantKeptBytes(t *testing.T, n *chaintest.Network, c *client.Client, through
 		}
 	}
 }
+
+// withSeals has another server answer for the seals.
+func withSeals(seals, rest server) server {
+	return func(r *http.Request) (*http.Response, error) {
+		if isSeal(r) {
+			return seals(r)
+		}
+		return rest(r)
+	}
+}
+
+// sayingSealed puts a head before each of a stream's events.
+func sayingSealed(height func() uint64, rest server) server {
+	return func(r *http.Request) (*http.Response, error) {
+		if !isStream(r) {
+			return rest(r)
+		}
+		return writing(r, func(w io.Writer) {
+			body := chaintest.Must(rest(r)).Body
+			for piece := make([]byte, 1<<10); ; {
+				size, err := body.Read(piece)
+				if err != nil {
+					return
+				}
+				w.Write(append(spec.StreamHead{Sealed: height()}.Event(), piece[:size]...))
+			}
+		})
+	}
+}
+
+func TestAMirrorThatHidesAResumeChangesNoBytes(t *testing.T) {
+	n := chaintest.New(3, 7, spec.Params{StartMS: changingParams.StartMS, RoundsPerEpoch: 2, EpochsPerBlock: 5})
+	for height := uint64(3); height <= 6; height++ {
+		bubble(t, fmt.Sprint(height), func(t *testing.T) {
+			liar := withSeals(stalledAt(n, height, n.Due(1000)), punctual(n))
+			good := withSeals(slow(400*time.Millisecond, punctual(n)), punctual(n))
+			wantKeptBytes(t, n, newClientOf(n, newFleet(good, liar)), n.RoundsThrough(height))
+		})
+	}
+}
+
+// Just before each block, it calls that block's seal the newest. The good mirror is distant.
+func TestAMirrorThatFeignsAStallDelaysNoRound(t *testing.T) {
+	n := chaintest.New(3, 7, spec.Params{StartMS: changingParams.StartMS, RoundsPerEpoch: 2, EpochsPerBlock: 15})
+	coming := func() uint64 { return n.HeightOf(n.EpochOf(current() + 1)) }
+	onFakeClock(t, func(t *testing.T) {
+		liar := withSeals(always(404, nil), sayingSealed(coming, punctual(n)))
+		c := newClientOf(n, newFleet(withSeals(slow(400*time.Millisecond, punctual(n)), punctual(n)), liar))
+		for round := uint64(1); round <= n.RoundsThrough(2)+1; round++ {
+			if late := time.Since(chaintest.Must(c.Wait(t.Context(), round)).Due); round > 1 && late > 250*time.Millisecond {
+				t.Errorf("round %d was %v late", round, late)
+			}
+		}
+	})
+}

@@ -28,7 +28,8 @@ type blockSeal struct {
 	cameAt time.Time
 	inUse  atomic.Bool // a round has been built from it
 	// wasNewest says that a server has lacked the next seal. Only the newest can be replaced by a resume.
-	wasNewest atomic.Bool
+	// wasItsNewest says that the server which gave this one has.
+	wasNewest, wasItsNewest atomic.Bool
 }
 
 // A sealText is the little of a verified seal that hearings need.
@@ -109,22 +110,35 @@ func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*bloc
 const sealLasts = 3 * time.Second
 
 // noteNewest takes a server's word that it has sealed no block after a height.
-func (c *Client) noteNewest(height uint64) {
+func (c *Client) noteNewest(server string, height uint64) {
 	if height == 0 || height > c.heightOf(c.chain.LastRound()) {
 		return
 	} else if seal := c.heldSeal(c.lastRoundOf(height)); seal != nil {
-		seal.wasNewest.Store(true)
+		seal.noteNewest(server)
 	}
+}
+
+func (s *blockSeal) noteNewest(server string) {
+	s.wasNewest.Store(true)
+	if server == s.server {
+		s.wasItsNewest.Store(true)
+	}
+}
+
+// wasNewestFor reports whether to doubt a seal for a server's copies. Of the seals that a server has given, only its
+// own word counts, or any other could have its rounds wait for a request.
+func (s *blockSeal) wasNewestFor(server string) bool {
+	return s.wasItsNewest.Load() || (server != s.server && s.wasNewest.Load())
 }
 
 // mayBeReplaced reports whether a resume may have given a seal's block other certificates since the client read it.
 // The next block's seal settles that. Without it, the sign is that the seal's first round comes late.
 // If the seal was the newest, it is enough that a round is its first, or is late.
-func (c *Client) mayBeReplaced(seal *blockSeal, round uint64) bool {
+func (c *Client) mayBeReplaced(server string, seal *blockSeal, round uint64) bool {
 	if next := c.heldSeal(round + c.chain.RoundsPerBlock()); next != nil {
 		return next.before != seal.pin.Certificates
 	}
-	isFirst, wasNewest := !seal.inUse.Load(), seal.wasNewest.Load()
+	isFirst, wasNewest := !seal.inUse.Load(), seal.wasNewestFor(server)
 	if (!isFirst && !wasNewest) || age(seal.cameAt, time.Now()) <= sealLasts {
 		return false
 	} else if isFirst && wasNewest {
@@ -141,12 +155,14 @@ func (c *Client) sealForCopy(ctx context.Context, server string, round uint64) (
 	if err != nil {
 		return nil, err
 	}
-	if c.mayBeReplaced(seal, round) {
+	if c.mayBeReplaced(server, seal, round) {
 		theirs, err := c.fetchSeal(ctx, server, c.heightOf(round))
 		if err != nil {
 			return nil, fmt.Errorf("the seal of round %d: %w", round, err)
 		}
-		theirs.wasNewest.Store(seal.wasNewest.Load())
+		if seal.wasNewest.Load() {
+			theirs.noteNewest(server)
+		}
 		c.replaceSeal(round, seal, theirs)
 		seal = theirs
 	}

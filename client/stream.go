@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,7 +133,8 @@ func (s *stream) mostEvents(wanted int) int {
 // prepare fetches the seals of up to two blocks while the connection is free, and returns how many of the wanted
 // events to ask for. Seals exist long before their rounds, except in a halt. It then asks for a single event, which
 // leaves the connection free for the seal when the round has come. A seal that a resume could still replace counts
-// as missing, so that every mirror is asked for the next one before each of its rounds.
+// as missing, so that every mirror is asked for the next one before each of its rounds. So does one that another
+// server has given, since that may hide a resume, or feign a stall when the request is under way.
 func (s *stream) prepare(wanted int) (count int, err error) {
 	perBlock, most := s.chain.RoundsPerBlock(), 2
 	if s.fresh && s.now().After(s.Due(s.next)) { // a round that is due must not wait for the next block's seal
@@ -142,16 +144,18 @@ func (s *stream) prepare(wanted int) (count int, err error) {
 		round := s.next + uint64(count)
 		seal, err := s.sealOf(s.ctx, s.server, round)
 		if errors.Is(err, ErrNotYet) {
-			s.noteNewest(s.heightOf(round) - 1)
+			s.noteNewest(s.server, s.heightOf(round)-1)
 			break
 		} else if errors.Is(err, ErrUnavailable) {
 			break
 		} else if err != nil {
 			return 0, err
 		}
+		seal = cmp.Or(s.heldSeal(round), seal) // another server may have been quicker
+		isHearsay := seal.server != s.server && !seal.inUse.Load() && !s.fresh
 		// If there is a next seal, the round needs no request.
-		if wasNewest := seal.wasNewest.Load(); wasNewest || s.mayBeReplaced(seal, round) {
-			if _, err := s.sealOf(s.ctx, s.server, round+perBlock); err != nil && wasNewest {
+		if isDoubted := isHearsay || seal.wasNewest.Load(); isDoubted || s.mayBeReplaced(s.server, seal, round) {
+			if _, err := s.sealOf(s.ctx, s.server, round+perBlock); err != nil && isDoubted {
 				break
 			}
 		}
@@ -192,7 +196,7 @@ func (s *stream) listen(path string, count int) error {
 		if err != nil {
 			return err
 		} else if e.name == spec.HeadEvent {
-			s.noteNewest(spec.SealedIn(e.data))
+			s.noteNewest(s.server, spec.SealedIn(e.data))
 		}
 		if e.name != "" && e.name != "message" {
 			continue

@@ -159,6 +159,40 @@ test("a watcher gives no certificate that a resume has replaced, though no round
   atMost(await run(follow(new Client(chain, net.urls, { fetch }), BLOCK + 3)), 30);
 });
 
+/** A client of a mirror whose reads take 400 ms, and of one whose answers pass through `change`. */
+function besideLiar(change) {
+  const net = network({ servers: 2 });
+  const fetch = async (address, options) => {
+    if (address.startsWith(net.urls[1])) return change(address, await net.fetch(address, options));
+    if (/epochs|rounds/.test(address)) await pause(400);
+    return net.fetch(address, options);
+  };
+  return new Client(chain, net.urls, { fetch, pinned: net.urls[0] });
+}
+
+test("a watcher gives no replaced certificate, though the mirror that gave its seal hides the resume", async () => {
+  const pin = seal.pin.slice(0, 464) + "ab".repeat(32) + seal.pin.slice(528);
+  const other = "ab".repeat(certificate.length / 2);
+  const client = besideLiar((address, answer) => {
+    const epoch = Number(/epochs\/(\d+)/.exec(address)?.[1]);
+    return epoch >= 2 && epoch % 2 === 0
+      ? Response.json({ ...seal, pin, epochs: [sealOf(epoch).replace(certificate, other)] })
+      : answer;
+  });
+  await run(follow(client, 5 * BLOCK));
+});
+
+test("a mirror that feigns a stall just before each block delays no round", async () => {
+  const head = () => GREETING.replace("data: 9 ", `data: ${Math.floor(chain.roundAt(Date.now()) / BLOCK) + 1} `);
+  const client = besideLiar((address, answer) => {
+    if (/epochs|rounds/.test(address)) return new Response("{}", { status: 404, headers: { "Retry-After": "1" } });
+    if (!address.includes("/stream")) return answer;
+    const transform = (piece, out) => out.enqueue(Buffer.concat([Buffer.from(head()), piece]));
+    return new Response(answer.body.pipeThrough(new TransformStream({ transform })), answer);
+  });
+  atMost((await run(follow(client, 4 * BLOCK))).slice(3), 250);
+});
+
 test("a handover that is to come delays no round, though a server is silent", async (t) => {
   const { client, of } = network({ servers: 4, silent: (server) => server === 3 });
   const { committees } = chain.lineage;

@@ -30,8 +30,8 @@ export class Seals {
   readonly #cameAt = new WeakMap<Seal, number>();
   /** Those from which a round has been built. */
   readonly #used = new WeakSet<Seal>();
-  /** Those whose next a server has lacked. Only the newest can be replaced by a resume. */
-  readonly #newest = new WeakSet<Seal>();
+  /** Those whose next some mirrors have lacked, with those mirrors. Only the newest can be replaced by a resume. */
+  readonly #newest = new WeakMap<Seal, Set<number>>();
 
   constructor(
     readonly chain: Chain,
@@ -76,7 +76,8 @@ export class Seals {
   async complete({ round, opening }: Copy, get: Get): Promise<Uint8Array> {
     const { params } = this.chain.lineage;
     const seal = await this.of(round, get);
-    if (!this.#mayBeReplaced(seal, round) && this.hearings.pins.versions(this.hearings.heightOf(round)).size <= 1) {
+    const versions = this.hearings.pins.versions(this.hearings.heightOf(round));
+    if (!this.#mayBeReplaced(get.mirror, seal, round) && versions.size <= 1) {
       this.#used.add(seal);
       const build = builderOf(params, seal.epochs[this.#epochOf(round) - this.#blockOf(round)]);
       return utf8(JSON.stringify(build(round, fromHex(opening))));
@@ -88,22 +89,28 @@ export class Seals {
   }
 
   /** Takes a server's word that it has sealed no block after a height. */
-  noteNewest(height: number): void {
+  noteNewest(mirror: number, height: number): void {
     const seal = this.#held.get((height - 1) * this.chain.info.genesis.cap);
-    if (seal) this.#newest.add(seal);
+    if (seal) this.#newest.set(seal, new Set(this.#newest.get(seal)).add(mirror));
   }
 
   /**
    * Whether a resume may have given a seal's block other certificates since it came. The next block's seal settles that.
    * Without it, the sign is that the seal's first round comes late. If the seal was the newest, it is enough that a
-   * round is its first, or is late.
+   * round is its first, or is late. Of the seals that a mirror has given, only its own word counts, or any other could
+   * have its rounds wait for a request.
    */
-  #mayBeReplaced(seal: Seal, round: number): boolean {
+  #mayBeReplaced(mirror: number, seal: Seal, round: number): boolean {
     const next = this.#texts.get(this.held(round + this.chain.lineage.params.roundsPerBlock)!);
     if (next) return next.before !== this.#texts.get(seal)!.certificates;
     if (Math.abs(Date.now() - this.#cameAt.get(seal)!) <= SEAL_LASTS) return false;
     const [isFirst, isLate] = [!this.#used.has(seal), this.hearings.overdue(round) > SEAL_LASTS];
-    return this.#newest.has(seal) ? isFirst || isLate : isFirst && isLate;
+    const wasNewest = this.#isFrom(mirror, seal) ? this.#newest.get(seal)?.has(mirror) : this.#newest.has(seal);
+    return wasNewest ? isFirst || isLate : isFirst && isLate;
+  }
+
+  #isFrom(mirror: number, seal: Seal): boolean {
+    return this.#texts.get(seal)!.mirror === mirror;
   }
 
   /** The seal of a round's block. Whoever serves a round has its seal too, and the handovers that both need. */
@@ -116,20 +123,22 @@ export class Seals {
    * Fetches the seals of a round's block and of the next, and returns how many rounds from that one on they cover.
    * Seals usually exist minutes ahead, but it is no fault if a mirror lacks one until it has the round. They then count
    * for that round alone, since a resume may be about to give its block other certificates. For the same reason, the
-   * next block does not count while its seal is the newest.
+   * next block does not count while its seal is the newest. If the wanted rounds reach into that block, and another
+   * mirror has given its seal, the third seal must show that. The other may hide a resume, or feign a stall later.
    */
-  async ahead(round: number, get: Get): Promise<number> {
+  async ahead(round: number, get: Get, wanted = 1): Promise<number> {
     const { roundsPerBlock } = this.chain.lineage.params;
     let covered = 0;
     try {
       await this.of(round, get);
       const next = await this.of(round + roundsPerBlock, get);
       covered = roundsPerBlock - ((round - 1) % roundsPerBlock);
-      if (this.#newest.has(next)) await this.of(round + 2 * roundsPerBlock, get);
+      const isHearsay = wanted > covered && !this.#isFrom(get.mirror, next);
+      if (isHearsay || this.#newest.has(next)) await this.of(round + 2 * roundsPerBlock, get);
       return covered + roundsPerBlock;
     } catch (error) {
       if (!EXCUSED.some((code) => hasCode(error, code))) throw error;
-      if (covered === 0) this.noteNewest(this.hearings.heightOf(round));
+      if (covered === 0) this.noteNewest(get.mirror, this.hearings.heightOf(round));
       return Math.max(covered, 1);
     }
   }

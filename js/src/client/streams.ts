@@ -129,7 +129,7 @@ export class Streams {
   async #listen(stream: Stream): Promise<never> {
     const { mirror, closed } = stream;
     const get = this.servers.getter(mirror, closed.signal);
-    const noteHead = (sealed: number) => this.seals.noteNewest(sealed);
+    const noteHead = (sealed: number) => this.seals.noteNewest(mirror, sealed);
     // fetch cannot open a connection without a request, so the dial is a request for what the stream will need.
     let question = await this.hearings.testify(mirror, closed.signal, this.#next, NEAR / 2);
     await this.hearings.heard();
@@ -140,10 +140,10 @@ export class Streams {
     for (const spare of this.#spares.splice(0)) this.#tell(stream, { kind: "spare", mirror: spare });
     for (let [from, count, rank, isNew] = [0, 0, 0, true]; ; isNew = false) {
       if (count === 0) ({ from, count, rank } = await stream.nextAsk());
-      if (!isNew) await this.#avoidPeak(from, closed.signal);
+      if (!isNew) await this.#avoidPeak(from, count, closed.signal);
       // A seal that was fetched in the middle of a request would need a second connection, and would make its round
       // late. So a request ends where the seals do.
-      const events = Math.min(count, await this.seals.ahead(from, get));
+      const events = Math.min(count, await this.seals.ahead(from, get, isNew ? 1 : count));
       // A new stream only gives rounds, since the client may be waiting for it.
       if (!isNew) {
         question = await this.hearings.testify(mirror, closed.signal, from, events, question).catch((error) => {
@@ -175,9 +175,9 @@ export class Streams {
   }
 
   /** Requests end with a round, for a whole crowd at once. So a seal that is not needed yet waits for a random moment. */
-  async #avoidPeak(round: number, signal: AbortSignal): Promise<void> {
+  async #avoidPeak(round: number, count: number, signal: AbortSignal): Promise<void> {
     const { period, lineage } = this.chain;
-    const lacksOnlyNext = this.seals.held(round) && !this.seals.held(round + lineage.params.roundsPerBlock);
+    const lacksOnlyNext = this.seals.held(round) && !this.seals.held(round + count - 1 + lineage.params.roundsPerBlock);
     const time = Math.min(period, +this.chain.due(round) - this.servers.now());
     if (lacksOnlyNext && time > 0) await sleep(between(0, Math.min(time / 4, MOST_DAWDLING)), signal);
   }
