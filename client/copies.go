@@ -17,9 +17,15 @@ import (
 // one failed pairing a period. With two places, a mirror that has just been mended need not wait.
 type gate chan struct{}
 
+// An origin says where a copy has come from.
+type origin struct {
+	server string
+	leased bool // it was in a datagram
+}
+
 // takeCopy verifies a mirror's copy, and leaves its round in the feed. A round has one opening, so the first
 // copy that verifies wins, and later ones are only compared. If the seal is missing, that mirror must give it.
-func (c *Client) takeCopy(ctx context.Context, mirror int, pairing gate, given spec.Copy) error {
+func (c *Client) takeCopy(ctx context.Context, from origin, pairing gate, given spec.Copy) error {
 	if c.feed.hasCopy(given) {
 		return nil
 	} else if c.checkNumber(given.Number) != nil {
@@ -30,7 +36,7 @@ func (c *Client) takeCopy(ctx context.Context, mirror int, pairing gate, given s
 	case <-ctx.Done():
 		return unavailable(context.Cause(ctx))
 	}
-	r, err := c.open(ctx, c.servers[mirror], given)
+	r, err := c.open(ctx, from, given)
 	if err != nil && ctx.Err() == nil {
 		time.AfterFunc(time.Duration(cap(pairing))*c.chain.Period(), func() { <-pairing })
 		return err
@@ -45,15 +51,15 @@ func (c *Client) takeCopy(ctx context.Context, mirror int, pairing gate, given s
 	return nil
 }
 
-func (c *Client) open(ctx context.Context, server string, given spec.Copy) (*beacon.Round, error) {
-	seal, err := c.sealForCopy(ctx, server, given.Number)
+func (c *Client) open(ctx context.Context, from origin, given spec.Copy) (*beacon.Round, error) {
+	seal, err := c.sealForCopy(ctx, from, given.Number)
 	if err != nil {
 		return nil, err
 	}
 	r, err := seal.Open(given.Number, given.Opening)
-	if err != nil && seal.server != server {
+	if err != nil && seal.server != from.server {
 		// The seal may be the false one, if retired keys have made it. This server's then ends the client in a conflict.
-		go c.fetchSeal(purpose{oneOff: true}.attach(context.Background()), server, c.heightOf(given.Number))
+		go c.fetchSeal(purpose{oneOff: true}.attach(context.Background()), from.server, c.heightOf(given.Number))
 	}
 	return r, err
 }
@@ -75,7 +81,7 @@ func (c *Client) fetchCopy(mirror int, round uint64) {
 		return
 	}
 	given := spec.Copy{Number: round, Opening: spec.Opening(doc.Proof.Opening)}
-	if c.takeCopy(ctx, mirror, c.feed.mirrors[mirror].pairing, given) == nil {
+	if c.takeCopy(ctx, origin{server: c.servers[mirror]}, c.feed.mirrors[mirror].pairing, given) == nil {
 		c.feed.mu.Lock()
 		defer c.feed.mu.Unlock()
 		c.feed.noteFetched(mirror)

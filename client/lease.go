@@ -150,7 +150,7 @@ func (h *holding) take(a *lease.Answer) {
 		// A seal that fails is asked of the next mirror a round later, and is read if its round comes first.
 		proved, err := withLineage(context.Background(), c, c.servers[h.mirror], seal, c.chain.VerifySealBytes)
 		if err == nil && proved.FirstEpoch == (height-1)*c.chain.EpochsPerBlock() {
-			c.keepSeal(c.noteSeal(nobody, proved))
+			c.takeLeasedSeal(height, c.noteSeal(nobody, proved))
 		}
 	case ok && a.Kind != lease.KindPiece:
 		if a.Kind == lease.KindStatus {
@@ -177,7 +177,7 @@ func (h *holding) isFalse(given spec.Copy) bool {
 	before := h.shown
 	h.shown = max(before, given.Number) // or the waiters for the rounds that it skips would go off to read them
 	f.mu.Unlock()
-	err := h.client.takeCopy(context.Background(), h.mirror, h.pairing, given)
+	err := h.client.takeCopy(context.Background(), origin{h.client.servers[h.mirror], true}, h.pairing, given)
 	f.mu.Lock()
 	if err != nil {
 		h.shown = before
@@ -219,6 +219,7 @@ func (h *holding) tell(a *lease.Answer) {
 
 // prepare asks for the next seal that the client lacks, from one to two blocks before it is needed. Where in that time
 // differs between clients, so that a crowd spreads out. Each rank begins a round later, so that one mirror is enough.
+// If a block is about to begin without the next seal, the two best ranks ask for its own again, because of resumes.
 func (h *holding) prepare(next uint64) {
 	c, perBlock := h.client, h.client.chain.RoundsPerBlock()
 	c.prepareRound(next)
@@ -226,7 +227,8 @@ func (h *holding) prepare(next uint64) {
 	defer c.feed.mu.Unlock()
 	lead := perBlock + uint64(c.rules.Seed)%perBlock - min(uint64(h.rank), perBlock/4)
 	for height := c.heightOf(next); height <= c.heightOf(next+lead); height++ {
-		if c.heldSeal(c.lastRoundOf(height)) != nil {
+		asksAgain := h.rank < 2 && next == (height-1)*perBlock+1 && c.heldSeal(next+perBlock) == nil
+		if c.heldSeal(c.lastRoundOf(height)) != nil && !asksAgain {
 			continue
 		} else if h.seal == nil || h.height != height {
 			h.seal, h.height = lease.NewSealFetch(height, int(c.chain.MaxSealSize())), height

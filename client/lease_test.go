@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/lease"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -37,7 +39,8 @@ type lessors struct {
 	change  func(*lease.Answer) (lost bool) // if set, it sees each datagram on its way
 	started atomic.Int64                    // a restart forgets every lease and cookie
 	asks    atomic.Int64
-	deaf    atomic.Bool // asks are lost
+	deaf    atomic.Bool                    // asks are lost
+	seal    func(height uint64) *spec.Seal // if set, it stands for the network's, and may be nil
 	sockets sync.Map
 }
 
@@ -120,7 +123,14 @@ func (s *socket) Write(b []byte) (int, error) {
 			a.Kind, a.Data = lease.KindOpenings, append(a.Data, opening[:]...)
 		}
 	case ask.Kind == lease.WantSeal:
-		seal := network().Seal(ask.Number).Bytes()
+		held := network().Seal(ask.Number)
+		if s.seal != nil {
+			held = s.seal(ask.Number)
+		}
+		if held == nil {
+			break
+		}
+		seal := held.Bytes()
 		a.Kind, a.SealSize = lease.KindPiece, uint32(len(seal))
 		for a.Piece = ask.Piece; lease.PieceOf(seal, a.Piece) != nil; a.Piece++ {
 			a.Data = lease.PieceOf(seal, a.Piece)
@@ -188,6 +198,51 @@ func TestAClientOnLeasesMakesNoRequest(t *testing.T) {
 			}
 		})
 	}
+}
+
+// shortLookahead seals each block only once the one before has begun, so every seal is the newest at its first round.
+func shortLookahead() *lessors {
+	sealed := func() uint64 { return network().HeightOf(network().EpochOf(current())) + 1 }
+	return &lessors{head: current,
+		change: func(a *lease.Answer) bool {
+			a.Sealed = sealed()
+			return false
+		},
+		seal: func(height uint64) *spec.Seal {
+			if height > sealed() {
+				return nil
+			}
+			return network().Seal(height)
+		}}
+}
+
+func TestAClientOnLeasesMakesNoRequestThoughTheLookaheadIsShort(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c, requests := onLeases(t, shortLookahead())
+		if watch(t, c, 11, 40, step); requests.Load() > 0 {
+			t.Errorf("it made %d", requests.Load())
+		}
+	})
+}
+
+func TestAClientOnLeasesGivesNoReplacedSealThoughNoRoundIsLate(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		n, l := network(), shortLookahead()
+		height, kept := n.HeightOf(n.EpochOf(30)), l.seal
+		first := n.RoundsThrough(height-1) + 1
+		l.seal = func(asked uint64) *spec.Seal {
+			if asked == height && current() < first-1 && kept(asked) != nil {
+				return n.OtherSeal(height)
+			}
+			return kept(asked)
+		}
+		c, _ := onLeases(t, l)
+		for round := uint64(11); round <= n.RoundsThrough(height); round++ {
+			if r := chaintest.Must(c.Wait(t.Context(), round)); !bytes.Equal(r.JSON(), served(round)) {
+				t.Errorf("round %d has the replaced certificate", round)
+			}
+		}
+	})
 }
 
 func TestDatagramsThatFailCostLittleTime(t *testing.T) {

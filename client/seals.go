@@ -25,8 +25,9 @@ const keptBlocks = 64
 type blockSeal struct {
 	*beacon.Seal
 	*sealText
-	cameAt time.Time
-	inUse  atomic.Bool // a round has been built from it
+	cameAt   time.Time
+	inUse    atomic.Bool // a round has been built from it
+	hasRival atomic.Bool // a datagram has brought another for its block
 	// wasNewest says that a server has lacked the next seal. Only the newest can be replaced by a resume.
 	// wasItsNewest says that the server which gave this one has.
 	wasNewest, wasItsNewest atomic.Bool
@@ -134,14 +135,16 @@ func (s *blockSeal) wasNewestFor(server string) bool {
 // mayBeReplaced reports whether a resume may have given a seal's block other certificates since the client read it.
 // The next block's seal settles that. Without it, the sign is that the seal's first round comes late.
 // If the seal was the newest, it is enough that a round is its first, or is late.
-func (c *Client) mayBeReplaced(server string, seal *blockSeal, round uint64) bool {
+func (c *Client) mayBeReplaced(from origin, seal *blockSeal, round uint64) bool {
 	if next := c.heldSeal(round + c.chain.RoundsPerBlock()); next != nil {
 		return next.before != seal.pin.Certificates
+	} else if seal.hasRival.Load() {
+		return true
 	}
-	isFirst, wasNewest := !seal.inUse.Load(), seal.wasNewestFor(server)
+	isFirst, wasNewest := !seal.inUse.Load(), seal.wasNewestFor(from.server)
 	if (!isFirst && !wasNewest) || age(seal.cameAt, time.Now()) <= sealLasts {
 		return false
-	} else if isFirst && wasNewest {
+	} else if isFirst && wasNewest && !from.leased { // a lease has asked for the seal again by datagram
 		return true
 	}
 	c.hearings.mu.Lock()
@@ -150,18 +153,18 @@ func (c *Client) mayBeReplaced(server string, seal *blockSeal, round uint64) boo
 }
 
 // sealForCopy is sealOf for a copy, which does not say what certificate its server gives the round.
-func (c *Client) sealForCopy(ctx context.Context, server string, round uint64) (*blockSeal, error) {
-	seal, err := c.sealOf(ctx, server, round)
+func (c *Client) sealForCopy(ctx context.Context, from origin, round uint64) (*blockSeal, error) {
+	seal, err := c.sealOf(ctx, from.server, round)
 	if err != nil {
 		return nil, err
 	}
-	if c.mayBeReplaced(server, seal, round) {
-		theirs, err := c.fetchSeal(ctx, server, c.heightOf(round))
+	if c.mayBeReplaced(from, seal, round) {
+		theirs, err := c.fetchSeal(ctx, from.server, c.heightOf(round))
 		if err != nil {
 			return nil, fmt.Errorf("the seal of round %d: %w", round, err)
 		}
 		if seal.wasNewest.Load() {
-			theirs.noteNewest(server)
+			theirs.noteNewest(from.server)
 		}
 		c.replaceSeal(round, seal, theirs)
 		seal = theirs
@@ -181,6 +184,14 @@ func (c *Client) keepSeal(seal *blockSeal) {
 	if held := slot.Load(); held == nil || held.FirstEpoch < seal.FirstEpoch || held.FirstEpoch+2*perBlock <= present {
 		slot.Store(seal)
 	}
+}
+
+// takeLeasedSeal keeps a seal, unless the client holds another of its block. It cannot tell which of them is the later.
+func (c *Client) takeLeasedSeal(height uint64, seal *blockSeal) {
+	if held := c.heldSeal(c.lastRoundOf(height)); held != nil && held.pin.Certificates != seal.pin.Certificates {
+		held.hasRival.Store(true)
+	}
+	c.keepSeal(seal)
 }
 
 // heldSeal returns the seal of a round's block, or nil if the client lacks it.

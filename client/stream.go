@@ -154,7 +154,8 @@ func (s *stream) prepare(wanted int) (count int, err error) {
 		seal = cmp.Or(s.heldSeal(round), seal) // another server may have been quicker
 		isHearsay := seal.server != s.server && !seal.inUse.Load() && !s.fresh
 		// If there is a next seal, the round needs no request.
-		if isDoubted := isHearsay || seal.wasNewest.Load(); isDoubted || s.mayBeReplaced(s.server, seal, round) {
+		isDoubted := isHearsay || seal.wasNewest.Load()
+		if isDoubted || s.mayBeReplaced(origin{server: s.server}, seal, round) {
 			if _, err := s.sealOf(s.ctx, s.server, round+perBlock); err != nil && isDoubted {
 				break
 			}
@@ -230,7 +231,7 @@ func (s *stream) take(e event) (err error) {
 		err = fmt.Errorf("%w answer: it is round %d, not %d", beacon.ErrInvalid, given.Number, s.next)
 	} else if given.Number == s.next {
 		told = feeds.Event{Kind: feeds.Round, Round: s.next}
-		err = s.takeCopy(s.ctx, s.mirror, s.feed.mirrors[s.mirror].pairing, given)
+		err = s.takeCopy(s.ctx, origin{server: s.server}, s.feed.mirrors[s.mirror].pairing, given)
 		s.next++
 	}
 	if err != nil {

@@ -11,6 +11,7 @@ Go gave a whole block of rounds with the replaced ones, and TypeScript one round
 
 A resume need make no round late, but it can replace only the newest seal. A stream's head and a lease's status name that height, and a refusal of the next seal shows it too. Clients doubt such a seal until they have the next.
 Their streams stop short of its block, and then ask for the next seal before each round. They also read it again for its first round, and for any that is late.
+On leases, a first round that is on time needs no request ([YC1](YC1-leases-need-http-for-each-block.md)).
 
 A review found that this trusted one mirror's word both ways. A mirror that gave the replaced seal, and named a later height, had a good mirror's rounds built from it for a whole block.
 One that feigned a stall made each block's first round wait for a request. So before a stream runs into a block whose seal another mirror has given, it asks its own for the next seal.
