@@ -694,6 +694,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UO1](bugs/UO1-emptied-store-still-vouches.md) | A mirror that had lost its store vouched for old disks | fixed | a tester |
 | [UC7](bugs/UC7-tickets-round-needs-no-majority.md) | A ticket's round needed no majority | fixed | a tester |
 | [YC1](bugs/YC1-leases-need-http-for-each-block.md) | A client on leases needed HTTP for each block's first round | fixed | a tester |
+| [ZP1](bugs/ZP1-waits-poll-through-a-halt.md) | In a halt, each of a Node client's waits polled by itself | fixed in part | a tester |
 | [UC5](bugs/UC5-wait-is-late-beside-a-hung-mirror.md) | A wait after a break was late beside one hung mirror | open | a tester |
 | [UO2](bugs/UO2-tls-renewal-leftovers.md) | A TLS renewal doubled the key's file, and `health` could not read two keys | fixed | a tester |
 | [UP4](bugs/UP4-newcomer-waits-20-s.md) | A newcomer with a dead mirror abstained for 20 s at its handover | fixed | a tester |

@@ -10,7 +10,7 @@
 but it also held back a client whose mirror was prompt. So while a mirror's answers take under half a second, a client opens one connection to it for every 16 reads that wait, up to 48 (`client/line.go`).
 The way there and back does not count. It is measured as the least time that a socket has taken to open.
 
-A read also failed once it had queued for 30 s, though its line was moving. It now fails only if the line is still growing 30 s after it came. So a burst of any size is answered, and the line of a program that always reads too fast stays bounded.
+A read also failed once it had queued for 30 s, though its line was moving. It now fails only if the line is still growing 30 s after it came. So over HTTP/1.1 a burst of any size is answered, and the line of a program that always reads too fast stays bounded.
 
 Growth is judged against the greatest length of the last 30 to 60 s. A review found that it had been judged against all time since the line was empty, so an old burst excused any shorter line.
 In the test, 865 reads then waited, for seven minutes each. The TypeScript client has no such limit: its reads wait for as long as their server answers.
@@ -19,6 +19,7 @@ In the test, 865 reads then waited, for seven minutes each. The TypeScript clien
 
 **What is left.** Thousands of reads at once take over 5 s, and so do hundreds at mirrors that take over half a second beyond the way there. Behind a proxy, only the way to the proxy is known.
 Reads that come faster than they are answered for over 30 s fail with `ErrUnavailable`, whose text says that the client had too many requests.
+Over HTTP/2, a connection takes as many reads as the proxy allows, and each has 5 s from then. Behind an nginx that passed on six requests a second, a tester's 300 reads all failed, and over HTTP/1.1 none did (YC2).
 
 **An attempt that was dropped.** Allowing every mirror 2.5 s has a distant mirror's burst answered sooner, and passes the client's tests of overload. But each heavy reader would then make up to 47 handshakes at a mirror
 that is slow from overload, which is how [R12](R12-crowd-collapses.md) began. It was not run under real load.

@@ -400,6 +400,36 @@ test("a wait with a slow clock is on time though a mirror gives an old round as 
   atMost([Date.now() - chain.due(65)], 200);
 });
 
+// A mirror to which nobody confirms a halt does not call a round overdue.
+for (const overdue of [true, false]) {
+  test(`in a halt, waits far beyond the streams seldom ask and are on time, with overdue ${overdue}`, async () => {
+    const end = +chain.due(120);
+    const net = network({ lag: (_, round) => (round <= 3 ? 20 : Math.max(20, end - chain.due(round))) });
+    const fetch = async (address, options) => {
+      const answer = await net.fetch(address, options);
+      return answer.ok ? answer : Response.json({ overdue }, { status: 503 });
+    };
+    const client = new Client(chain, net.urls, { fetch });
+    const watched = follow(client, 120);
+    await run(pause(chain.due(70) - Date.now()));
+    await run(Promise.all(Array.from({ length: 20 }, (_, i) => client.wait(50 + i))));
+    atMost([Date.now() - end], 1500);
+    await run(watched);
+    atMost([net.of("rounds").length], 20 * 4 * 12);
+  });
+}
+
+test("a wait for a late round ends though the streams stand at one that no server has", async () => {
+  mock.timers.tick(+chain.due(60) - Date.now());
+  const { client } = network({ lag: (_, round) => (round === 5 ? Infinity : 2000) });
+  const ended = new AbortController();
+  const stuck = client.wait(5, ended).catch(() => {});
+  await run(pause(1000).then(() => client.wait(61)));
+  atMost([Date.now() - chain.due(61)], 5000);
+  ended.abort();
+  await run(stuck);
+});
+
 test("a hidden page with a slow clock is on time after a halt", async () => {
   mock.timers.tick(+chain.due(60) - Date.now());
   const end = +chain.due(62);

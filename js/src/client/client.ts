@@ -79,6 +79,8 @@ const HELD_TIME = 2500;
 const LEAD = 20_000;
 /** How often a hidden page asks for a round that its clock calls early. No stream would show it that the clock is slow. */
 const POLL = 3000;
+/** In a halt, a wait for a round that the streams are far from asks half as often each time, down to this. */
+const RAREST_POLL = 30_000;
 
 /**
  * Reads one chain from servers that it does not trust. Every answer is verified before you see it, and
@@ -309,7 +311,7 @@ export class Client {
   }
 
   async #obtain(round: number, query: Query<Round>, early: () => number, { strict, current, calledAt, signal }: How) {
-    for (; ; current = false) {
+    for (const began = performance.now(); ; current = false) {
       signal?.throwIfAborted();
       this.#hearings.expect();
       let listen = true;
@@ -327,6 +329,10 @@ export class Client {
       const streamed = listen && (await this.#hear(round, signal));
       const confirmed = streamed && (await this.#confirm(streamed, calledAt, signal, strict).catch(falseIfServers));
       if (confirmed) return confirmed;
+      if (early() <= 0) {
+        const late = Math.min(-early(), performance.now() - began);
+        await this.#streams.standstill(round, Math.min(late, RAREST_POLL), signal);
+      }
       // The last poll comes just over POLL before the due time. A later one could wait for a silent server past that.
       const nap = early() > POLL ? Math.min(early() - POLL - 3 * SETTLING, nextPoll - performance.now()) : early();
       await sleep(Math.max(0, nap) + between(SETTLING, 3 * SETTLING), signal);

@@ -38,6 +38,8 @@ export class Streams {
   #spares: number[] = [];
   /** The servers that have no streams, as an export has none. */
   readonly #archives = new Set<number>();
+  /** Wakes the callers who wait for the streams to move. */
+  readonly #behindHalt = new Set<() => void>();
   #idle?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -86,6 +88,21 @@ export class Streams {
     });
   }
 
+  /**
+   * Is for a caller whose round is overdue, and far beyond the streams. Rounds have no gaps, so it need not be asked for
+   * while they stand still. This returns when they move or close, or after some time, since the servers may have a hole.
+   */
+  async standstill(round: number, most: number, signal?: AbortSignal): Promise<void> {
+    if (this.#next === 0 || round < this.#next + NEAR || this.#archives.size > 0) return;
+    let wake!: () => void;
+    const moved = new Promise<void>((resolve) => this.#behindHalt.add((wake = resolve)));
+    const timer = setTimeout(wake, most);
+    await orAbort(moved, signal).finally(() => {
+      clearTimeout(timer);
+      this.#behindHalt.delete(wake);
+    });
+  }
+
   /** Whether the streams are closed, and a round is near enough to the present for them to start there. */
   couldReplay(round: number, present: number): boolean {
     return this.#next === 0 && !this.servers.hidden() && round > present - NEAR;
@@ -108,6 +125,7 @@ export class Streams {
     this.#spares = this.servers.inOrder().slice(0, KEPT_CONNECTIONS);
     this.servers.driver.step({ kind: "want", round });
     for (const { from, resolve } of this.#waiters) if (round === 0 || from >= round + NEAR) resolve();
+    for (const wake of this.#behindHalt) wake();
   }
 
   /** Listens to one mirror, and reports why that ended. A conflict is no mirror's fault, and ends every wait. */
@@ -223,5 +241,6 @@ export class Streams {
     this.#recent.set(this.#next++, round);
     if (this.#recent.size > NEAR) this.#recent.delete(this.#recent.keys().next().value!);
     for (const waiter of this.#waiters) if (waiter.round === round.round) waiter.resolve(round);
+    for (const wake of this.#behindHalt) wake();
   }
 }
