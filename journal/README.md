@@ -620,6 +620,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) | A beacon that had shrunk learned no address, and erased no key | fixed | two testers |
 | [CO2](bugs/CO2-bad-bit-in-the-address-book.md) | One bad bit in the book of addresses took a member out | fixed | a tester |
 | [CO3](bugs/CO3-moved-and-dead-halt.md) | With f members moved, f dead ones halt a committee of 3f + 1 | open | a tester |
+| [ZH1](bugs/ZH1-leaver-is-told-to-wait.md) | `keys destroy` told a leaver to wait for keys that could never get a seat | fixed | a review |
 | [OT9](bugs/OT9-old-peers-file-overrules.md) | An old list of peers overruled a learned address for ever | fixed | a tester |
 | [KB9](bugs/KB9-three-hundred-starve.md) | Three hundred members under attack opened no round on 32 cores | open | the benchmark |
 | [KB10](bugs/KB10-crowded-cores-at-120.md) | On crowded cores, 120 members put rounds over 5 s apart | open | the fault scenarios |
@@ -686,6 +687,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [ZD1](bugs/ZD1-announced-draw-bound-early.md) | An announced draw was bound while its sales were open | fixed | a review |
 | [ZO1](bugs/ZO1-large-list-ignores-flags.md) | A list too large to import was bound against its flags | fixed | a tester |
 | [ZO2](bugs/ZO2-large-receipts-taken-for-a-list.md) | The page was red for a large batch's true receipts | fixed | a tester |
+| [YT1](bugs/YT1-claim-outruns-its-twin.md) | After a kill, a restart and a restore, no ticket of a batch had a receipt | fixed | a tester |
+| [YT2](bugs/YT2-closed-pipe-ends-a-command.md) | A closed pipe ended a command between showing a code and registering it | fixed | a tester |
+| [YH2](bugs/YH2-member-with-no-seat-takes-rounds-back.md) | A member with no seat, an old disk and a slow clock took rounds back | fixed | a review |
+| [YS1](bugs/YS1-mirror-without-genesis-hangs.md) | A mirror that lacked the genesis kept its callers waiting | fixed | a tester |
+| [YS2](bugs/YS2-lagging-mirror-looks-forged.md) | Behind a balancer, a mirror that was behind made a sound chain look forged | fixed in part | a tester |
+| [YS3](bugs/YS3-nginx-waits-for-a-paused-mirror.md) | The shipped nginx.conf waits for a paused mirror | open | a tester |
+| [YS4](bugs/YS4-retired-mirror-forgets-its-pruning.md) | A retired mirror said that it was still fetching shares that it had dropped | fixed | a tester |
+| [YH3](bugs/YH3-watch-warns-of-a-sound-export.md) | `watch` warns of a sound export | open | a review |
 | [XL1b](bugs/XL1b-old-claim-changes-its-verdict.md) | With only an ID, an earlier draw's stripped workbook turned amber | fixed | a review |
 | [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
 | [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |
@@ -698,14 +707,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UC5](bugs/UC5-wait-is-late-beside-a-hung-mirror.md) | A wait after a break was late beside one hung mirror | open | a tester |
 | [UO2](bugs/UO2-tls-renewal-leftovers.md) | A TLS renewal doubled the key's file, and `health` could not read two keys | fixed | a tester |
 | [UP4](bugs/UP4-newcomer-waits-20-s.md) | A newcomer with a dead mirror abstained for 20 s at its handover | fixed | a tester |
-| [UP3](bugs/UP3-second-halt-waits-for-a-dead-mirror.md) | After some halts, restarted members wait for a dead mirror | open | a tester |
+| [UP3](bugs/UP3-second-halt-waits-for-a-dead-mirror.md) | After some halts, restarted members wait for a dead mirror | fixed | a tester |
 | [UP5](bugs/UP5-members-outrun-their-mirror.md) | Restored members voted while their only mirror was catching up | fixed | a tester |
 | [VS1](bugs/VS1-only-mirror-knows-of-later-blocks.md) | Restored members voted though their only mirror knew of later blocks | fixed | a tester |
 | [VS2](bugs/VS2-withdrawn-line-is-never-tried.md) | A restored line of `peers.json` overruled for good if it had once answered | fixed | a tester |
 | [UP6](bugs/UP6-registering-outlasts-five-blocks.md) | On a small beacon, registering can take over five blocks | open | a tester |
-| [WL1](bugs/WL1-every-listed-mirror-emptied.md) | Restored members fork if every mirror that they list was emptied too | open | a tester |
-| [ZC1](bugs/ZC1-slow-mirror-lifts-the-guard.md) | A mirror with a slow clock lets restored members fork | open | a tester |
-| [ZC2](bugs/ZC2-fast-clock-stops-following.md) | After a mirror's clock was briefly fast, restarted members do not vote | open | a tester |
+| [WL1](bugs/WL1-every-listed-mirror-emptied.md) | Restored members fork if every mirror that they list was emptied too | fixed | a tester |
+| [ZC1](bugs/ZC1-slow-mirror-lifts-the-guard.md) | A mirror with a slow clock lets restored members fork | fixed | a tester |
+| [ZC2](bugs/ZC2-fast-clock-stops-following.md) | After a mirror's clock was briefly fast, restarted members do not vote | fixed | a tester |
 | [XS2](bugs/XS2-lineage-read-outside-hearings.md) | An upstream made a mirror read the whole lineage every second | fixed | a tester |
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |

@@ -6,6 +6,7 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | row | the case | from |
 | --- | --- | --- |
 | M1 | The guard is lifted by a mirror that went down after the snapshots, or a block before them (one run). | [XK4](bugs/XK4-mirror-vouches-for-old-disks.md) |
+| M1 | A mirror takes its height from a pin that was cut off at about the time of the snapshots. Or every listed mirror answers, and none has followed the last blocks. | [ZC1](bugs/ZC1-slow-mirror-lifts-the-guard.md), [WL1](bugs/WL1-every-listed-mirror-emptied.md) |
 | M1 | Snapshots from before the first seal outrun an empty mirror. Members that have forked, and then move on to the true chain, keep serving their false rounds. | [UP5](bugs/UP5-members-outrun-their-mirror.md) |
 | M1 | `resume` is given false numbers. | [DR7](bugs/DR7-unsafe-resume.md) |
 | G3 | A mirror that returns is not heard at once. | [G3](bugs/G3-retired-keys.md) |
@@ -18,6 +19,7 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | TG2 | One mirror has the new seal, but the next block is not sealed yet. | [TG2](bugs/TG2-client-keeps-a-replaced-seal.md) |
 | XL1 | A font, an indent or a table's style disguises a cell, or a plan binds no workbook. | [XL1](bugs/XL1-formats-fool-the-checker.md) |
 | KB21 | 500 clients on each core were 16.6 s late after a halt. | [R12](bugs/R12-crowd-collapses.md), and [a run](results/promises.md) |
+| KB10 | On an overloaded machine, round 1 came 4.3 to 5.6 s late among a few members too (three runs). That the load caused it is inferred. | [KB20](bugs/KB20-loose-ends-of-the-tests.md) |
 | CO3 | In a beacon that has shrunk, a member that loses its keys' disk needs the first committee's count of witnesses. | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) |
 | LB2 | A block that very few members hold is found slowly. | [LB1](bugs/LB1-large-block-never-arrives.md) |
 | KB25 | With no majority, a relay's first read of a distant round can get 503. | [RC2](bugs/RC2-relay-has-no-past.md) |
@@ -30,6 +32,4 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 
 These have a cause of their own, and no test at all:
 
-- A second resume that is stopped just as its member is killed can [outlive its cancelling](bugs/UK5-resume-outlives-its-cancelling.md).
-- `keys destroy` tells a leaver to wait for renewal keys that can never get a seat (ZH1).
 - In one run of `handover-amnesia`, a member never served the newest round after the last fault. The cause is unknown.
