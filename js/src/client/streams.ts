@@ -38,6 +38,8 @@ export class Streams {
   #spares: number[] = [];
   /** The servers that have no streams, as an export has none. */
   readonly #archives = new Set<number>();
+  /** Wakes the callers who wait for the streams to move. */
+  readonly #behindHalt = new Set<() => void>();
   #idle?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -86,6 +88,21 @@ export class Streams {
     });
   }
 
+  /**
+   * Is for a caller whose round is overdue, and far beyond the streams. Rounds have no gaps, so it need not be asked for
+   * while they stand still. This returns when they move or close, or after some time, since the servers may have a hole.
+   */
+  async standstill(round: number, most: number, signal?: AbortSignal): Promise<void> {
+    if (this.#next === 0 || round < this.#next + NEAR || this.#archives.size > 0) return;
+    let wake!: () => void;
+    const moved = new Promise<void>((resolve) => this.#behindHalt.add((wake = resolve)));
+    const timer = setTimeout(wake, most);
+    await orAbort(moved, signal).finally(() => {
+      clearTimeout(timer);
+      this.#behindHalt.delete(wake);
+    });
+  }
+
   /** Whether the streams are closed, and a round is near enough to the present for them to start there. */
   couldReplay(round: number, present: number): boolean {
     return this.#next === 0 && !this.servers.hidden() && round > present - NEAR;
@@ -108,6 +125,7 @@ export class Streams {
     this.#spares = this.servers.inOrder().slice(0, KEPT_CONNECTIONS);
     this.servers.driver.step({ kind: "want", round });
     for (const { from, resolve } of this.#waiters) if (round === 0 || from >= round + NEAR) resolve();
+    for (const wake of this.#behindHalt) wake();
   }
 
   /** Listens to one mirror, and reports why that ended. A conflict is no mirror's fault, and ends every wait. */
@@ -129,7 +147,7 @@ export class Streams {
   async #listen(stream: Stream): Promise<never> {
     const { mirror, closed } = stream;
     const get = this.servers.getter(mirror, closed.signal);
-    const noteHead = (sealed: number) => this.seals.noteNewest(sealed);
+    const noteHead = (sealed: number) => this.seals.noteNewest(mirror, sealed);
     // fetch cannot open a connection without a request, so the dial is a request for what the stream will need.
     let question = await this.hearings.testify(mirror, closed.signal, this.#next, NEAR / 2);
     await this.hearings.heard();
@@ -140,10 +158,10 @@ export class Streams {
     for (const spare of this.#spares.splice(0)) this.#tell(stream, { kind: "spare", mirror: spare });
     for (let [from, count, rank, isNew] = [0, 0, 0, true]; ; isNew = false) {
       if (count === 0) ({ from, count, rank } = await stream.nextAsk());
-      if (!isNew) await this.#avoidPeak(from, closed.signal);
+      if (!isNew) await this.#avoidPeak(from, count, closed.signal);
       // A seal that was fetched in the middle of a request would need a second connection, and would make its round
       // late. So a request ends where the seals do.
-      const events = Math.min(count, await this.seals.ahead(from, get));
+      const events = Math.min(count, await this.seals.ahead(from, get, isNew ? 1 : count));
       // A new stream only gives rounds, since the client may be waiting for it.
       if (!isNew) {
         question = await this.hearings.testify(mirror, closed.signal, from, events, question).catch((error) => {
@@ -175,9 +193,9 @@ export class Streams {
   }
 
   /** Requests end with a round, for a whole crowd at once. So a seal that is not needed yet waits for a random moment. */
-  async #avoidPeak(round: number, signal: AbortSignal): Promise<void> {
+  async #avoidPeak(round: number, count: number, signal: AbortSignal): Promise<void> {
     const { period, lineage } = this.chain;
-    const lacksOnlyNext = this.seals.held(round) && !this.seals.held(round + lineage.params.roundsPerBlock);
+    const lacksOnlyNext = this.seals.held(round) && !this.seals.held(round + count - 1 + lineage.params.roundsPerBlock);
     const time = Math.min(period, +this.chain.due(round) - this.servers.now());
     if (lacksOnlyNext && time > 0) await sleep(between(0, Math.min(time / 4, MOST_DAWDLING)), signal);
   }
@@ -223,5 +241,6 @@ export class Streams {
     this.#recent.set(this.#next++, round);
     if (this.#recent.size > NEAR) this.#recent.delete(this.#recent.keys().next().value!);
     for (const waiter of this.#waiters) if (waiter.round === round.round) waiter.resolve(round);
+    for (const wake of this.#behindHalt) wake();
   }
 }
