@@ -699,6 +699,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
 | [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |
 | [YA3](bugs/YA3-spare-is-not-taken-up.md) | An office did not register a batch of which only the spare was left | fixed | a tester |
+| [YL1](bugs/YL1-lab-members-learn-no-address.md) | The lab's members learned no address, so an emptied one could be left with too few peers | fixed | CI |
 | [CV1](bugs/CV1-small-volume-keeps-its-canary.md) | A small test volume kept the length of an unsynced file | fixed | CI |
 | [UO1](bugs/UO1-emptied-store-still-vouches.md) | A mirror that had lost its store vouched for old disks | fixed | a tester |
 | [UC7](bugs/UC7-tickets-round-needs-no-majority.md) | A ticket's round needed no majority | fixed | a tester |

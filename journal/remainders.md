@@ -29,7 +29,3 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | H9 | In a browser, look-ups hold all four places at a server. | [RE1](bugs/RE1-reads-wait-behind-look-ups.md) |
 | H9 | After a halt of 45 s, six busy Node processes on shared cores were 15 to 18 s late, and two with a core each at most 0.6 s. Each client checks every overdue round on its one thread. | [ZP1](bugs/ZP1-waits-poll-through-a-halt.md) |
 | CK2 | With seven mirrors of eight paused, real watchers lagged by up to 417 ms, from 59. With one paused it was 107 ms (one run of each). | [C6](contradictions.md) |
-
-These have a cause of their own, and no test at all:
-
-- In one run of `handover-amnesia`, a member never served the newest round after the last fault. The cause is unknown.

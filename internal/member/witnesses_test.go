@@ -95,7 +95,7 @@ func erasesAmong(t *testing.T, listed []string, absent ...string) (erases bool) 
 		s := openAmong(t, fork, peers)
 		s.Contacts = func() []string { return listed }
 		s.machines.Store("member-006", hearing.Itself)
-		s.machines.Store("leaver", hearing.Itself)
+		s.machines.Store("member-005", hearing.Itself)
 		chaintest.Must(0, s.store.PutHandovers(fork.Handovers(1)...))
 		spendKeys(s, fork)
 		chaintest.Must(0, holdFor(t, s, time.Minute))
@@ -114,15 +114,15 @@ func TestAShortListOfPeersDoesNotLetColludersConfirmARemoval(t *testing.T) {
 	}
 }
 
-// The list still names a leaver, whose address is now the member's own. So the member answers under both names.
+// The list has member-005 at an old address, which is now the member's own. So it answers under both names.
 func TestAMemberThatIsListedTwiceIsNoWitnessForItself(t *testing.T) {
-	if erasesAmong(t, append(listOf(7)(), "leaver"), "member-002", "member-003", "member-004", "member-005") {
+	if erasesAmong(t, listOf(7)(), "member-002", "member-003", "member-004") {
 		t.Error("two colluders had its keys erased")
 	}
-	if erasesAmong(t, []string{"leaver", "member-000", "member-001", "member-002", "member-006"}, "member-002") {
+	if erasesAmong(t, []string{"member-000", "member-001", "member-002", "member-005", "member-006"}, "member-002") {
 		t.Error("with a short list, two colluders had its keys erased")
 	}
-	if !erasesAmong(t, append(listOf(7)(), "leaver"), "member-003", "member-004", "member-005") {
+	if !erasesAmong(t, listOf(7)(), "member-003", "member-004") {
 		t.Error("it keeps its keys, though three others show their removal")
 	}
 }
