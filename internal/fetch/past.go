@@ -103,10 +103,20 @@ func (m *machine) nextOfSweep(s *source, l *load, now time.Time) (history.Want, 
 		if left := l.wanted[part].without(s.passed[part]); len(left) > 0 {
 			span := m.view.withLinked(m.chain, part, left[len(left)-1])
 			count := min(span.Len(), m.batch(part, span.End, bytes))
+			// A false answer is refused whole, so a damaged tile would keep its neighbours out in every sweep.
+			if s.server != nil && s.server.IsArchive() && len(s.denied[part].within(span.End-1, span.End)) > 0 {
+				count = min(count, m.fromTileStart(part, span.End))
+			}
 			return history.Want{Part: part, First: span.End - count, End: span.End}, true
 		}
 	}
 	return history.Want{}, false
+}
+
+// fromTileStart counts the records of one tile, from its first up to the one before end.
+func (m *machine) fromTileStart(part history.Part, end uint64) uint64 {
+	first, next := part.At(m.chain, 1), part.At(m.chain, uint64(m.chain.RoundsPerTile())+1)
+	return (end-1-first)%(next-first) + 1
 }
 
 // charge counts time spent waiting for the past. Asking whoever has cost the least gives

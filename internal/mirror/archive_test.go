@@ -3,6 +3,7 @@ package mirror_test
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -15,27 +16,32 @@ import (
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
-// archiveOf serves an export of one tile.
-func archiveOf(t *testing.T, tile []byte) *upstream.Server {
+// archiveOf serves an export of the first tiles. Those that are nil are missing.
+func archiveOf(t *testing.T, tiles ...[]byte) *upstream.Server {
+	files := map[string][]byte{spec.IndexFile: spec.Index{LastTile: uint64(len(tiles) - 1)}.JSON()}
+	for i, tile := range tiles {
+		files[spec.TileFile(uint64(i))] = tile
+	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch _, name, _ := strings.Cut(r.URL.Path, "/v1/"); name {
-		case spec.IndexFile:
-			w.Write(spec.Index{}.JSON())
-		case spec.TileFile(0):
-			w.Write(tile)
-		default:
+		_, name, _ := strings.Cut(r.URL.Path, "/v1/")
+		switch file, isKnown := files[name]; {
+		case !isKnown:
 			t.Errorf("an archive, which has no say in hearings, was asked for %s", name)
+		case file == nil:
+			http.NotFound(w, r)
+		default:
+			w.Write(file)
 		}
 	}))
 	t.Cleanup(server.Close)
 	return chaintest.Must(upstream.New(server.URL))
 }
 
-// withoutFirstTile stands for a server that lacks the seals and openings of the first 120 rounds.
-func withoutFirstTile(t *testing.T, target string) string {
+// withoutFirstTiles stands for a server that lacks the seals and openings of so many tiles of 120 rounds.
+func withoutFirstTiles(t *testing.T, target string, tiles uint64) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		a := apitest.Get(target+r.RequestURI, "Accept", r.Header.Get("Accept"))
-		for part, oldest := range map[history.Part]uint64{history.Openings: 121, history.Seals: 31} {
+		for part, oldest := range map[history.Part]uint64{history.Openings: 120*tiles + 1, history.Seals: 30*tiles + 1} {
 			if !apitest.Asks(r, part) || a.Status != 200 || binary.BigEndian.Uint64(a.Body) >= oldest {
 				continue
 			}
@@ -57,7 +63,7 @@ func TestThePastThatUpstreamsLackComesFromAnArchive(t *testing.T) {
 	t.Parallel()
 	node := apitest.Start(t)
 	node.Open(490)
-	forgetful := withoutFirstTile(t, proxy(t, node.URL, same))
+	forgetful := withoutFirstTiles(t, proxy(t, node.URL, same), 1)
 	without := start(t, config("", node.Now, forgetful))
 	without.awaitStatus("/v1/tiles/1", 200)
 	if a := apitest.Get(without.url + "/v1/tiles/0"); a.Status != 503 {
@@ -74,5 +80,28 @@ func TestThePastThatUpstreamsLackComesFromAnArchive(t *testing.T) {
 			t.Error("it serves another tile")
 		}
 		m.stop()
+	}
+}
+
+func TestABadTileOfAnArchiveKeepsNoOtherFromBeingFetched(t *testing.T) {
+	t.Parallel()
+	node := apitest.Start(t)
+	node.Open(490)
+	forgetful := withoutFirstTiles(t, proxy(t, node.URL, same), 3)
+	sound, damaged := net.Tile(1).Bytes(), net.Tile(1).Bytes()
+	damaged[100] ^= 1
+	for name, middle := range map[string][]byte{"missing": nil, "damaged": damaged, "cut short": sound[:len(sound)-1]} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := config(t.TempDir(), node.Now, forgetful)
+			c.Archives = []*upstream.Server{archiveOf(t, net.Tile(0).Bytes(), middle, net.Tile(2).Bytes())}
+			m := start(t, c)
+			for _, round := range []uint64{1, 119, 120, 241, 360} {
+				a := m.awaitStatus(fmt.Sprint("/v1/rounds/", round), 200)
+				if !bytes.Equal(a.Body, apitest.Round(round).JSON()) {
+					t.Errorf("it serves another round %d", round)
+				}
+			}
+		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,9 @@ func (s Server) AsArchive() *Server {
 	s.archive = true
 	return &s
 }
+
+// IsArchive reports whether the server came from [Server.AsArchive].
+func (s *Server) IsArchive() bool { return s.archive }
 
 // File returns one of the files of an export. Every member and mirror has the tiles too.
 func (s *Server) File(ctx context.Context, chain spec.Hash, name string, limit int) ([]byte, error) {
@@ -78,14 +82,42 @@ func (s *Server) historyFromTiles(ctx context.Context, c *spec.Chain, want histo
 	for i := range records {
 		group.Go(func() (err error) {
 			records[i], err = s.recordsOfTile(ctx, c, want.Part, firstTile+uint64(i))
+			if isMissing(err) {
+				return nil
+			}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	wanted := slices.Concat(records...)[(first-1)%perTile:][:end-first]
+	from, to := newestRun(records)
+	if from == to {
+		return &history.Answer{Want: want, First: first}, nil
+	}
+	first = max(first, (firstTile+uint64(from))*perTile+1)
+	end = min(end, (firstTile+uint64(to))*perTile+1)
+	wanted := slices.Concat(records[from:to]...)[(first-1)%perTile:][:end-first]
 	return &history.Answer{Want: want, First: first, Records: slices.Concat(wanted...)}, nil
+}
+
+// isMissing reports whether a web server says that it has no such file. An object store says so with 403.
+func isMissing(err error) bool {
+	refusal, refused := errors.AsType[*Refusal](err)
+	return refused && slices.Contains([]int{http.StatusForbidden, http.StatusNotFound, http.StatusGone}, refusal.Status)
+}
+
+// newestRun returns the bounds of the last tiles in a row that have records.
+func newestRun(tiles [][][]byte) (from, to int) {
+	to = len(tiles)
+	for to > 0 && tiles[to-1] == nil {
+		to--
+	}
+	from = to
+	for from > 0 && tiles[from-1] != nil {
+		from--
+	}
+	return from, to
 }
 
 func (s *Server) recordsOfTile(
