@@ -692,7 +692,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YH2](bugs/YH2-member-with-no-seat-takes-rounds-back.md) | A member with no seat, an old disk and a slow clock took rounds back | fixed | a review |
 | [YS1](bugs/YS1-mirror-without-genesis-hangs.md) | A mirror that lacked the genesis kept its callers waiting | fixed | a tester |
 | [YS2](bugs/YS2-lagging-mirror-looks-forged.md) | Behind a balancer, a mirror that was behind made a sound chain look forged | fixed in part | a tester |
-| [YS3](bugs/YS3-nginx-waits-for-a-paused-mirror.md) | The shipped nginx.conf waits for a paused mirror | open | a tester |
+| [YS3](bugs/YS3-nginx-waits-for-a-paused-mirror.md) | The shipped nginx.conf waits for a paused mirror | fixed in part | a tester |
+| [YF1](bugs/YF1-bad-tile-keeps-out-its-neighbours.md) | One bad tile of an archive kept its neighbours from being fetched | fixed | a tester |
 | [YS4](bugs/YS4-retired-mirror-forgets-its-pruning.md) | A retired mirror said that it was still fetching shares that it had dropped | fixed | a tester |
 | [YH3](bugs/YH3-watch-warns-of-a-sound-export.md) | `watch` warns of a sound export | open | a review |
 | [XL1b](bugs/XL1b-old-claim-changes-its-verdict.md) | With only an ID, an earlier draw's stripped workbook turned amber | fixed | a review |

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -336,6 +337,40 @@ func TestNginxRefusesBadRequestsWithProblemDocuments(t *testing.T) {
 		if a.Body.Close(); a.StatusCode != status || a.Header.Get("Content-Type") != "application/problem+json" {
 			t.Errorf("%.20q gives %d with %v", request, a.StatusCode, a.Header)
 		}
+	}
+}
+
+// The sound mirror holds streams, which must not make it seem the busier one.
+func TestNginxSendsNoMoreReadsToAMirrorThatOwesOne(t *testing.T) {
+	s := start(t)
+	s.Open(1)
+	var hung atomic.Int32
+	hanging := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/rounds/latest" {
+			hung.Add(1)
+			<-t.Context().Done()
+		} else if r.URL.Path == "/v1/stream" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(hanging.Close)
+	second := fmt.Sprintf("server %v max_fails=0; keepalive 1024;", hanging.Listener.Addr())
+	url := apitest.Nginx(t, s.URL, "keepalive 1024;", second)
+	for range 4 {
+		stream := chaintest.Must(http.Get(url + "/v1/stream"))
+		defer stream.Body.Close()
+	}
+	var served atomic.Int32
+	for sent := int32(1); sent <= 10; sent++ {
+		go func() {
+			if apitest.Get(url+"/v1/rounds/latest").Status == 200 && t.Context().Err() == nil {
+				served.Add(1)
+			}
+		}()
+		apitest.Eventually(t, "the read is served or hangs", func() bool { return served.Load()+hung.Load() == sent })
+	}
+	if hung.Load() > 1 {
+		t.Errorf("%d of 10 reads hang", hung.Load())
 	}
 }
 

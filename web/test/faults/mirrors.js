@@ -66,7 +66,7 @@ async function startNginx(net, name, upstream) {
     .replace("/var/log/nginx/error.log", join(dir, "log"))
     .replace("/var/cache/nginx-tallyglass", join(dir, "cache"))
     .replace("access_log /var/log/nginx/access.log;", `access_log off; ${folders.join(" ")} ${secure}`)
-    .replace("127.0.0.1:8080", upstream)
+    .replaceAll("127.0.0.1:8080", upstream)
     .replace("listen 80", `listen ${address}`)
     .replaceAll(":8079 proxy_protocol", ":8079 ssl proxy_protocol")
     .replaceAll(":8079", `:${address.split(":")[1]}`);
