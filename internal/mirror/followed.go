@@ -36,11 +36,11 @@ func parseFollowed(file []byte, certified uint64) uint64 {
 
 func (c Config) followedPath() string { return filepath.Join(c.Dir, "followed") }
 
-func (m *mirror) saveFollowed() {
+func (m *mirror) saveFollowed(height uint64) {
 	if m.isRelay() {
 		return
 	}
-	if err := durable.Save(m.followedPath(), strconv.AppendUint(nil, m.followed.height.Load(), 10)); err != nil {
+	if err := durable.Save(m.followedPath(), strconv.AppendUint(nil, height, 10)); err != nil {
 		m.Log.Warn("the height that this mirror has followed cannot be saved; check the disk", "error", err)
 	}
 }
@@ -58,8 +58,8 @@ func (m *mirror) noteFollowed(u *source, word uint64) {
 		}
 	}
 	if height > f.height.Load() && height <= m.store.Head().Certified {
+		m.saveFollowed(height) // first, so that no kill takes back what the mirror has said
 		f.height.Store(height)
-		m.saveFollowed()
 	}
 }
 

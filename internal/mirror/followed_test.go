@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -152,4 +153,18 @@ func TestAMirrorThatCannotKnowWhatItHasFollowedSaysSo(t *testing.T) {
 	chaintest.Must(0, os.Remove(filepath.Join(dir, "followed")))
 	node := newVoter(t, 16, 0)
 	start(t, config(dir, node.Now, node.URL)).wantStill(fmt.Sprint(api.FollowedUnknown), node)
+}
+
+// Otherwise a kill just then would leave it looking emptied, and members that restart would wait for ever.
+func TestAMirrorSaysThatItHasFollowedOnlyWhatItHasSaved(t *testing.T) {
+	for range 10 {
+		node, dir := newVoter(t, 8, 3), t.TempDir()
+		m := start(t, config(dir, node.Now, node.URL))
+		for end := time.Now().Add(time.Minute); m.followed() != "3" && time.Now().Before(end); {
+		}
+		if saved, err := durable.Load(filepath.Join(dir, "followed")); string(saved) != "3" {
+			t.Fatalf("it says that it has followed height %s, and has saved %q (%v)", m.followed(), saved, err)
+		}
+		m.stop()
+	}
 }

@@ -200,7 +200,7 @@ func (m *mirror) run(stop context.Context) error {
 		ordered = append(ordered, sources[server])
 	}
 	m.followed.words = map[string]uint64{}
-	m.saveFollowed() // before any block, so that no restart hides that the folder was empty
+	m.saveFollowed(m.followed.height.Load()) // before any block, so that no restart hides that the folder was empty
 	m.untried.Store(int64(len(ordered)))
 	for _, u := range ordered {
 		u.tried = sync.OnceFunc(func() { m.untried.Add(-1) })
