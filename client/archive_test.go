@@ -7,6 +7,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,4 +108,27 @@ func TestAnExportsHandoversAreReadSinglyIfItsLineageIsTooLong(t *testing.T) {
 			t.Errorf("it gave %v, %v", r, err)
 		}
 	})
+}
+
+// A slow export is asked for a stream too.
+func TestOnlyAMissingTileIsReportedOfAnExport(t *testing.T) {
+	for _, delay := range []time.Duration{0, 600 * time.Millisecond} {
+		bubble(t, delay.String(), func(t *testing.T) {
+			advanceTo(500)
+			var reported atomic.Int64
+			c := newFleet(slow(delay, exported(404, ""))).client(client.WithReport(func(fault *client.ServerError) {
+				if strings.Contains(fault.Error(), "404") {
+					reported.Add(1)
+				}
+			}))
+			r, err := c.Wait(t.Context(), 5)
+			wantRound(t, 5, r, err)
+			if time.Sleep(promised); reported.Load() > 0 {
+				t.Errorf("%d reports of a tile that is there", reported.Load())
+			}
+			if _, err := c.Get(t.Context(), 300); err == nil || reported.Load() == 0 {
+				t.Errorf("a missing tile gave %v, and %d reports", err, reported.Load())
+			}
+		})
+	}
 }

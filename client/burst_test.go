@@ -122,3 +122,36 @@ func TestALineThatShrinksFailsNoReadThoughMoreCome(t *testing.T) {
 		}
 	})
 }
+
+// queueing passes on six requests a second, and counts those that are cancelled meanwhile, as nginx's limit_req does.
+// Its answers are empty.
+func queueing() server {
+	var mu sync.Mutex
+	var freeAt time.Time
+	return func(r *http.Request) (*http.Response, error) {
+		mu.Lock()
+		wait := max(0, time.Until(freeAt))
+		freeAt = time.Now().Add(wait + time.Second/6)
+		mu.Unlock()
+		return slow(wait, always(200, nil))(r)
+	}
+}
+
+func wantSealsAnswered(t *testing.T, c *client.Client) {
+	var reads sync.WaitGroup
+	for block := range uint64(100) {
+		reads.Go(func() {
+			if _, err := c.Seal(t.Context(), 1+block*c.Chain().RoundsPerBlock()); !errors.Is(err, beacon.ErrMalformed) {
+				t.Errorf("it was not answered: %v", err)
+			}
+		})
+	}
+	reads.Wait()
+}
+
+func TestABurstAtAProxyThatQueuesIsAnsweredOverHTTP1(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(1000)
+		wantSealsAnswered(t, startMirrors(t, 1, queueing()).client())
+	})
+}

@@ -58,22 +58,16 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 		what: fmt.Sprint("the draw ", id), path: fmt.Sprint("/v1/draws/", id), limit: maxLookUp, thorough: true,
 		release: c.verdictOnStamp,
 		screen: func(ctx context.Context, server string, body []byte) error {
-			stamp, err := verify(body)
-			if errors.Is(err, beacon.ErrUnknownCommittee) {
-				if err := c.learn(ctx, server, c.chain, false); err != nil {
-					return err
-				}
-				stamp, err = verify(body)
-			}
+			stamp, err := withLineage(ctx, c, server, body, verify)
 			if err == nil {
 				c.noteProved(server, c.heightOf(stamp.Through), pinOf(stamp), nil)
 			}
-			return nil
+			return err
 		},
 		verify: func(body []byte) (*beacon.Stamp, error) {
 			stamp, err := verify(body)
 			if err != nil {
-				return nil, unproven(err)
+				return nil, err
 			} else if stamp.Final {
 				sighting.Note(ctx)
 				return stamp, nil

@@ -122,3 +122,13 @@ func TestOneGoodMirrorOfTwoGivesADraw(t *testing.T) {
 		}
 	})
 }
+
+func TestABurstAtAProxyThatQueuesIsAnsweredOverHTTP2(t *testing.T) {
+	if known.Bug(t, "YC2", `no answer in time`) {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(1000)
+		wantSealsAnswered(t, startMirrors(t, 1, queueing(), offeringHTTP2).client())
+	})
+}

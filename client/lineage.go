@@ -76,6 +76,22 @@ func (c *Client) learnWhole(
 	return read.total != spec.UnknownTotal && err == nil, err
 }
 
+// learnEnough is learn for an answer that needs more lineage. If it succeeds and that does not suffice, the server has
+// named a total, and so has lied. One that names none may be behind, and is asked again, since one URL may stand for
+// several mirrors that answer in turn.
+func (c *Client) learnEnough(
+	ctx context.Context, server string, chain *beacon.Chain, changes bool, suffices func() bool,
+) error {
+	const turns = 3
+	for range turns {
+		whole, err := c.learnWhole(ctx, server, chain, changes)
+		if err != nil || suffices() || whole {
+			return err
+		}
+	}
+	return errNoTotal
+}
+
 // An asking says what is wanted of a server's lineage.
 type asking struct {
 	from    uint64 // the first handover's number
@@ -188,13 +204,17 @@ var errLacksTrusted = fmt.Errorf("%w lineage: it lacks the committee that this c
 // reachTrusted confirms a server's genesis.
 // Each server's answer has a chain of its own, so a false lineage spoils no other.
 func (c *Client) reachTrusted(ctx context.Context, server string, chain *beacon.Chain) error {
-	if _, ok := c.lineage.trustedIn(chain); ok {
+	reached := func() bool {
+		_, ok := c.lineage.trustedIn(chain)
+		return ok
+	}
+	if reached() {
 		return nil
 	}
-	if err := c.learn(ctx, server, chain, false); err != nil {
+	if err := c.learnEnough(ctx, server, chain, false, reached); err != nil {
 		return err
 	}
-	if _, ok := c.lineage.trustedIn(chain); !ok {
+	if !reached() {
 		return errLacksTrusted
 	}
 	return nil
@@ -203,10 +223,11 @@ func (c *Client) reachTrusted(ctx context.Context, server string, chain *beacon.
 // learnMembers fetches the names and other keys of a round's committee, if the client lacks them.
 func (c *Client) learnMembers(ctx context.Context, server string, round uint64) error {
 	lacking := func(c beacon.Committee) bool { return c.FirstRound <= round && c.Members == nil }
-	if !slices.ContainsFunc(c.chain.Committees(), lacking) {
+	known := func() bool { return !slices.ContainsFunc(c.chain.Committees(), lacking) }
+	if known() {
 		return nil
 	}
-	return c.learn(ctx, server, c.chain, true)
+	return c.learnEnough(ctx, server, c.chain, true, known)
 }
 
 // unproven turns an unknown committee into a lie, once the server has had its chance to prove it.

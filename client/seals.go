@@ -230,13 +230,17 @@ func (c *Client) checkSeal(ctx context.Context, server string, height uint64, bo
 func withLineage[T any](
 	ctx context.Context, c *Client, server string, body []byte, verify func([]byte) (T, error),
 ) (T, error) {
-	value, err := verify(body)
-	if !errors.Is(err, beacon.ErrUnknownCommittee) {
+	var value T
+	var err error
+	judged := func() bool {
+		value, err = verify(body)
+		return !errors.Is(err, beacon.ErrUnknownCommittee)
+	}
+	if judged() {
 		return value, err
-	} else if err := c.learn(ctx, server, c.chain, false); err != nil {
+	} else if err := c.learnEnough(ctx, server, c.chain, false, judged); err != nil {
 		return value, err
 	}
-	value, err = verify(body)
 	return value, unproven(err)
 }
 

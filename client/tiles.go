@@ -97,6 +97,12 @@ func isNoFile(err error) bool {
 	return errors.As(err, new(noSuchFile)) || errors.Is(err, errBadRequest) || errors.Is(err, beacon.ErrMalformed)
 }
 
+// isLeftToTile reports whether a server has refused a round as a sound export does. That is no fault to report.
+// If the round's tile is missing too, its read says so.
+func (c *Client) isLeftToTile(round uint64, refusal error) bool {
+	return errors.As(refusal, new(noSuchFile)) && c.hasTile(round)
+}
+
 // mayBeArchived reports whether a round's tile should be whole, and some server has no streams, as an export has none.
 func (c *Client) mayBeArchived(round uint64) bool {
 	return c.hasTile(round) && c.feed.held(round) == nil && isNoFile(c.feed.failures())

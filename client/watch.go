@@ -187,7 +187,7 @@ func (c *Client) batch(ctx context.Context, from uint64) []*beacon.Round {
 	defer c.clock.afterFunc(batchTimeout, cancel).stop()
 	rounds, _ := ask(ctx, c, query[[]*beacon.Round]{
 		path: fmt.Sprintf("/v1/rounds?from=%d&count=%d", from, batch), limit: batch * maxRound, round: from,
-		tolerable: isLack, // no caller hears of it
+		tiled: true, tolerable: isLack, // no caller hears of it
 		check: func(ctx context.Context, server string, body []byte) (rounds []*beacon.Round, err error) {
 			var documents []json.RawMessage
 			if json.Unmarshal(body, &documents) != nil || len(documents) == 0 || len(documents) > batch {

@@ -691,10 +691,12 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YT2](bugs/YT2-closed-pipe-ends-a-command.md) | A closed pipe ended a command between showing a code and registering it | fixed | a tester |
 | [YH2](bugs/YH2-member-with-no-seat-takes-rounds-back.md) | A member with no seat, an old disk and a slow clock took rounds back | fixed | a review |
 | [YS1](bugs/YS1-mirror-without-genesis-hangs.md) | A mirror that lacked the genesis kept its callers waiting | fixed | a tester |
-| [YS2](bugs/YS2-lagging-mirror-looks-forged.md) | Behind a balancer, a mirror that was behind made a sound chain look forged | fixed in part | a tester |
+| [YS2](bugs/YS2-lagging-mirror-looks-forged.md) | Behind a balancer, a mirror that was behind made a sound chain look forged | fixed | a tester |
 | [YS3](bugs/YS3-nginx-waits-for-a-paused-mirror.md) | The shipped nginx.conf waits for a paused mirror | open | a tester |
 | [YS4](bugs/YS4-retired-mirror-forgets-its-pruning.md) | A retired mirror said that it was still fetching shares that it had dropped | fixed | a tester |
-| [YH3](bugs/YH3-watch-warns-of-a-sound-export.md) | `watch` warns of a sound export | open | a review |
+| [YH3](bugs/YH3-watch-warns-of-a-sound-export.md) | `watch` warned of a sound export | fixed | a review |
+| [YP1](bugs/YP1-waves-outrun-the-pauses.md) | When mirrors die in quick waves, a round is up to 2 s late | open | the promise check |
+| [YC2](bugs/YC2-burst-fails-over-http2.md) | Over HTTP/2, a Go client's burst fails at a proxy that queues | open | a tester |
 | [XL1b](bugs/XL1b-old-claim-changes-its-verdict.md) | With only an ID, an earlier draw's stripped workbook turned amber | fixed | a review |
 | [YA1](bugs/YA1-accept-hangs.md) | `ticket accept` hung while one mirror of two was down | fixed | a tester |
 | [YA2](bugs/YA2-archives-joined-with-cat.md) | `keys destroy` shredded a second archive in the same file | fixed | a tester |

@@ -10,14 +10,10 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // Behind one URL, the round comes from one mirror, and the lineage from another that is cut off and names no total.
 func TestGetCallsNoMirrorThatIsBehindAForger(t *testing.T) {
-	if known.Bug(t, "YS2", "exit status 1: .*does not lead to its committee") {
-		return
-	}
 	network := chaintest.Changing(3, spec.Params{RoundsPerEpoch: 2, EpochsPerBlock: 2})
 	url, stop := apitest.Live(network, 28)
 	t.Cleanup(stop)
@@ -34,9 +30,6 @@ func TestGetCallsNoMirrorThatIsBehindAForger(t *testing.T) {
 }
 
 func TestWatchFindsNoFaultWithASoundExport(t *testing.T) {
-	if known.Bug(t, "YH3", "no valid answer.*status 404") {
-		return
-	}
 	network, dir := chaintest.New(1, 4, spec.Params{RoundsPerEpoch: 2, EpochsPerBlock: 2}), t.TempDir()
 	url, stop := apitest.Live(network, 140)
 	defer stop()

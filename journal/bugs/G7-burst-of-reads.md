@@ -19,7 +19,7 @@ In the test, 865 reads then waited, for seven minutes each. The TypeScript clien
 
 **What is left.** Thousands of reads at once take over 5 s, and so do hundreds at mirrors that take over half a second beyond the way there. Behind a proxy, only the way to the proxy is known.
 Reads that come faster than they are answered for over 30 s fail with `ErrUnavailable`, whose text says that the client had too many requests.
-Over HTTP/2, a connection takes as many reads as the proxy allows, and each has 5 s from then. Behind an nginx that passed on six requests a second, a tester's 300 reads all failed, and over HTTP/1.1 none did (YC2).
+Over HTTP/2, a connection takes as many reads as the proxy allows, and each has 5 s from then. Behind an nginx that passed on six requests a second, a tester's 300 reads all failed, and over HTTP/1.1 none did ([YC2](YC2-burst-fails-over-http2.md)).
 
 **An attempt that was dropped.** Allowing every mirror 2.5 s has a distant mirror's burst answered sooner, and passes the client's tests of overload. But each heavy reader would then make up to 47 handshakes at a mirror
 that is slow from overload, which is how [R12](R12-crowd-collapses.md) began. It was not run under real load.

@@ -104,6 +104,14 @@ describe("a client", () => {
     }
   });
 
+  test("asks again for a lineage with no total, since a balancer takes its mirrors in turn", async () => {
+    const behind = (requests) => (query) =>
+      query.has("heights") || requests-- > 0 ? '{"handovers":[]}' : answerOfLineage(handovers, query, 1);
+    const balanced = (requests) => network({ answer: behind(requests) }).client(0);
+    assert.equal((await balanced(2).get(13)).round, 13);
+    await assert.rejects(balanced(Infinity).get(13), { code: "unknown" });
+  });
+
   // Only a false certificate can show that none is checked. The client has no use for it.
   test("does not check a handover again for each server", async () => {
     const [falsified] = JSON.parse(input("lineage", "a known handover with a false certificate")).handovers.slice(-1);

@@ -11,6 +11,9 @@ import type { Get } from "./servers.js";
 /** For how many milliseconds a server may go on with handovers that the client has already. */
 const NEWS_LIMIT = 10_000;
 
+/** How often a server that names no total is asked. Its URL may stand for several mirrors, which answer in turn. */
+const TURNS = 3;
+
 /** How far one server's lineage has been taken. */
 export interface Witness {
   /** The newest handover that it has shown in a hearing, or else that the client had from its caller. */
@@ -46,17 +49,15 @@ export class Handovers {
 
   /** Runs a check of a server's answer. If that needs more of the lineage, the same server must give it. */
   async following<T>(get: Get, verify: () => T, { changes = false } = {}): Promise<T> {
-    const attempt = () => {
-      this.lineage.throwIfLacksRequired();
-      return verify();
-    };
-    try {
-      return attempt();
-    } catch (error) {
-      if (!hasCode(error, "unknown")) throw error;
+    for (let asked = 0, total = Infinity; ; asked++) {
+      try {
+        this.lineage.throwIfLacksRequired();
+        return verify();
+      } catch (error) {
+        if (!hasCode(error, "unknown") || total < Infinity || asked === TURNS) throw error;
+      }
+      total = await this.fetch(get, { changes });
     }
-    await this.fetch(get, { changes });
-    return attempt();
   }
 
   /** Takes all that a server has and we lack. Returns its total, or Infinity if it names none and so may lack some. */
