@@ -693,6 +693,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YS1](bugs/YS1-mirror-without-genesis-hangs.md) | A mirror that lacked the genesis kept its callers waiting | fixed | a tester |
 | [YS2](bugs/YS2-lagging-mirror-looks-forged.md) | Behind a balancer, a mirror that was behind made a sound chain look forged | fixed | a tester |
 | [YS3](bugs/YS3-nginx-waits-for-a-paused-mirror.md) | The shipped nginx.conf waits for a paused mirror | fixed in part | a tester |
+| [YU1](bugs/YU1-export-stops-short.md) | `export` succeeds without the newest rounds at a mirror that is behind | open | a tester |
+| [YL2](bugs/YL2-mirror-names-an-unsaved-height.md) | A mirror named a followed height before it had saved it | fixed | CI |
 | [YF1](bugs/YF1-bad-tile-keeps-out-its-neighbours.md) | One bad tile of an archive kept its neighbours from being fetched | fixed | a tester |
 | [YS4](bugs/YS4-retired-mirror-forgets-its-pruning.md) | A retired mirror said that it was still fetching shares that it had dropped | fixed | a tester |
 | [YH3](bugs/YH3-watch-warns-of-a-sound-export.md) | `watch` warned of a sound export | fixed | a review |

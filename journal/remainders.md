@@ -21,6 +21,7 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | KB21 | 500 clients on each core were 16.6 s late after a halt. | [R12](bugs/R12-crowd-collapses.md), and [a run](results/promises.md) |
 | KB10 | On an overloaded machine, round 1 came 4.3 to 5.6 s late among a few members too (three runs). That the load caused it is inferred. | [KB20](bugs/KB20-loose-ends-of-the-tests.md) |
 | CO3 | In a beacon that has shrunk, a member that loses its keys' disk needs the first committee's count of witnesses. | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) |
+| CO3 | Newcomers count as moved until a list names them, and `doctor` does not warn of that. | [YL1](bugs/YL1-lab-members-learn-no-address.md) |
 | LB2 | A block that very few members hold is found slowly. | [LB1](bugs/LB1-large-block-never-arrives.md) |
 | KB25 | With no majority, a relay's first read of a distant round can get 503. | [RC2](bugs/RC2-relay-has-no-past.md) |
 | G7 | Thousands of reads at once take over 5 s at near mirrors too. | [G7](bugs/G7-burst-of-reads.md) |

@@ -131,7 +131,8 @@ Fix 4 gains nothing where mirrors share their cores with the load, and may cost 
 **The cost.** Reads wait longer on full cores, and after a start. A stranger with 600 networks can now take the second streams of a mirror of 38,000 places, which took up to 7,600 (calculated).
 
 **What is left.**
-- Five mirrors and 24 have each passed only one run.
+- Five mirrors have passed only one run. With 24, b7c1bf04 lost nothing in three runs of three, on 32 idle cores. They alternated with 4a2e564b, which lost 2,776 reads in one of its three, while the host took 2.5%.
+  The median lag at p99 was 215 ms against 201, and the processor time 2,917 s against 2,966, both within the older commit's range.
 - A crash on cores that were full already leaves no slack: one run of two missed P32 by 0.4 s. Clients finish all their hurried handshakes, though they need only one.
 - A hello that gets no turn is dropped after 2 to 3 s, and not at once. That is probably what failed the 57,099 reads of run 9 that had been given a connection. A read that must be rendered still waits up to 2 s for its refusal.
 - [UP1](UP1-second-stream-late.md) was not played again. Second streams that have no rank get no pause of reads.

@@ -7,7 +7,7 @@
 **Cause.** The scenario picks its victims by chance. It fails if all four first members that may leave have gone, and one of the other three is then emptied. That one's list has two live peers, and it needs f + 1 = 3 to confirm the lineage.
 A real member would also call the newcomers, whose addresses it has learned. But the lab built its members with no book of addresses, and made newcomers' cards without the chain that `keygen --join` puts on them. So nobody told or kept an address.
 
-**Fix.** The lab's members have the book, and those two scenarios make cards as `keygen --join` does. No limit, fault or seed has changed. The other scenarios keep their silent newcomers, and so still play lists that only go stale.
+**Fix.** The lab's members have the book, and those two scenarios make cards as `keygen --join` does. No limit, fault or seed has changed, and a reviewer found both as strict as before. `motion --add` refuses a card without the chain. The other scenarios keep their silent newcomers, and so still play lists that only go stale.
 
 | with that order of victims forced | result |
 | --- | --- |

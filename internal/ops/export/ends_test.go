@@ -33,3 +33,13 @@ func TestARetiredChainsLastRoundsAreExported(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// One address leads to two mirrors in turn, and the one that is asked for its store's end is behind.
+func TestALaggingMirrorBehindABalancerDoesNotCutAnExportShort(t *testing.T) {
+	if known.Bug(t, "YU1", "it succeeded with tile 0 as the last") {
+		return
+	}
+	if index, _, err := write(t, t.TempDir(), 0, 0, stuckAt(t, 130)); err == nil && index.LastTile != 2 {
+		t.Errorf("it succeeded with tile %d as the last", index.LastTile)
+	}
+}
