@@ -84,7 +84,7 @@ paths:
             Tallyglass-Followed:
               description: |
                 Comes with a mirror's answer to `held`, and with its refusal. It is the newest height that the mirror
-                has held while its pin, or over half of its upstreams, gave that height in this header or the next.
+                has held while its pin, or over half of its upstreams, went up to that height in this header or the next.
                 It is 0 if there is none, and 1 if the mirror cannot know. A member that starts does not take a
                 mirror's word for where the chain ends if the mirror has only caught up to there.
               schema: {type: string, pattern: "^[0-9]+$"}

@@ -695,6 +695,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YS3](bugs/YS3-nginx-waits-for-a-paused-mirror.md) | The shipped nginx.conf waits for a paused mirror | fixed in part | a tester |
 | [YU1](bugs/YU1-export-stops-short.md) | `export` succeeds without the newest rounds at a mirror that is behind | open | a tester |
 | [YL2](bugs/YL2-mirror-names-an-unsaved-height.md) | A mirror named a followed height before it had saved it | fixed | CI |
+| [YG1](bugs/YG1-stale-word-lifts-the-guard.md) | An upstream's stale word let restored members fork | fixed | a tester |
+| [YG2](bugs/YG2-member-and-its-mirror-wait-for-each-other.md) | A member and a mirror that follows only it wait for each other | open | a tester |
 | [YF1](bugs/YF1-bad-tile-keeps-out-its-neighbours.md) | One bad tile of an archive kept its neighbours from being fetched | fixed | a tester |
 | [YS4](bugs/YS4-retired-mirror-forgets-its-pruning.md) | A retired mirror said that it was still fetching shares that it had dropped | fixed | a tester |
 | [YH3](bugs/YH3-watch-warns-of-a-sound-export.md) | `watch` warned of a sound export | fixed | a review |

@@ -6,7 +6,7 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | row | the case | from |
 | --- | --- | --- |
 | M1 | The guard is lifted by a mirror that went down after the snapshots, or a block before them (one run). | [XK4](bugs/XK4-mirror-vouches-for-old-disks.md) |
-| M1 | A mirror takes its height from a pin that was cut off at about the time of the snapshots. Or every listed mirror answers, and none has followed the last blocks. | [ZC1](bugs/ZC1-slow-mirror-lifts-the-guard.md), [WL1](bugs/WL1-every-listed-mirror-emptied.md) |
+| M1 | Every listed mirror answers, and none has followed the last blocks. | [WL1](bugs/WL1-every-listed-mirror-emptied.md) |
 | M1 | Snapshots from before the first seal outrun an empty mirror. Members that have forked, and then move on to the true chain, keep serving their false rounds. | [UP5](bugs/UP5-members-outrun-their-mirror.md) |
 | M1 | `resume` is given false numbers. | [DR7](bugs/DR7-unsafe-resume.md) |
 | G3 | A mirror that returns is not heard at once. | [G3](bugs/G3-retired-keys.md) |

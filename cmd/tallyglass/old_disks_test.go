@@ -15,6 +15,7 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // All four members go back to snapshots, while their mirror is out of reach for longer than they wait for a second one.
@@ -78,4 +79,28 @@ func roundAt(ctx context.Context, t *testing.T, address string, round uint64) (b
 	url := fmt.Sprintf("http://%s/v1/rounds/%d?wait=5s", address, round)
 	until(ctx, t, url, func() bool { body = fetchFrom(ctx, url); return body != "" })
 	return body
+}
+
+// The other three go on, so no disk is old. But the member and its mirror each wait for the other's word.
+func TestAMemberVotesBesideANewMirrorThatFollowsOnlyIt(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "YG2", "it has not voted for 25 s") {
+		return
+	}
+	b := holdCeremony(t, "--period 500ms --timeout 400ms --rounds-per-epoch 2 --epochs-per-block 2 --lookahead 6s")
+	ann, address := b.sites[0], memberAddress()
+	roundAt(b.ctx, t, ann.http, 4)
+	ann.stop()
+	ann.wants("", "tallyglass setup member --restore-from http://"+address)
+	ann.start()
+	start(b.ctx, t, "tallyglass", "mirror", "--chain", ann.genesis().Hash().String(), "--dir", t.TempDir(),
+		"--http", address, "--upstream", "http://"+ann.http)
+	roundAt(b.ctx, t, address, 4)
+	votes := func(m status.Member) bool { return m.Name == ann.name && m.Says != nil && m.Says.Votes }
+	for end := time.Now().Add(25 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+		if r := b.awaitView(ann, "a view", func(status.Report) bool { return true }); slices.ContainsFunc(r.Members, votes) {
+			return
+		}
+	}
+	t.Error("it has not voted for 25 s")
 }

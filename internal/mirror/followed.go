@@ -21,7 +21,7 @@ type followed struct {
 	height atomic.Uint64
 
 	mu    sync.Mutex
-	words map[string]uint64 // what each upstream has last said, by URL
+	words map[string]uint64 // what counts of each upstream's word, by URL
 }
 
 // parseFollowed reads the mirror's file. Without a sound one, only an empty store shows that nothing was followed.
@@ -64,17 +64,23 @@ func (m *mirror) noteFollowed(u *source, word uint64) {
 }
 
 // askFollowed asks an upstream what it has followed, whenever the store holds a later block than the mirror has.
+//
+// Only a rise of its word counts, and only for the block after the word before. A word that stands still may date
+// from before a restore, and one that leaps may have come to stand still while the mirror was away.
 func (m *mirror) askFollowed(ctx context.Context, u *source) {
-	var word uint64
+	var word, counted uint64
 	for ctx.Err() == nil {
 		head := m.store.Head()
-		m.noteFollowed(u, word) // its block may have come since
+		m.noteFollowed(u, counted) // its block may have come since
 		var again <-chan time.Time
 		if m.followed.height.Load() < head.Certified {
 			said, err := u.Followed(ctx, m.Chain, api.FollowedHeader, api.DecidedHeader)
+			if said > word {
+				counted = word + 1
+				m.noteFollowed(u, counted)
+			}
 			if err == nil || said > 0 { // the other fetches report an upstream that fails
 				word = said
-				m.noteFollowed(u, word)
 			}
 			if word != api.FollowedUnknown {
 				again = time.After(maxPause)

@@ -43,11 +43,25 @@ func newVoter(t *testing.T, round, followed uint64) *voter {
 	return v
 }
 
+// awaitAsked returns once a mirror has had the voter's present word.
+func (v *voter) awaitAsked(t testing.TB) {
+	t.Helper()
+	asked := v.asked.Load()
+	apitest.Eventually(t, "it asks again", func() bool { return v.asked.Load() >= asked+2 })
+}
+
+// decide has the voter go from one height to the next, in a mirror's sight.
+func (v *voter) decide(t *testing.T, height uint64) {
+	t.Helper()
+	v.followed.Store(height - 1)
+	v.awaitAsked(t)
+	v.followed.Store(height)
+}
+
 // wantStill checks what a mirror has followed, once it has had time to ask an upstream again.
 func (m running) wantStill(height string, v *voter) {
 	m.t.Helper()
-	asked := v.asked.Load()
-	apitest.Eventually(m.t, "it asks again", func() bool { return v.asked.Load() >= asked+2 })
+	v.awaitAsked(m.t)
 	if got := m.followed(); got != height {
 		m.t.Errorf("it says that it has followed height %q, and not %s", got, height)
 	}
@@ -83,8 +97,8 @@ func TestAMirrorFollowsOnceItsFastClockIsSetRight(t *testing.T) {
 	m := start(t, config(t.TempDir(), func() time.Time { return node.Now().Add(time.Duration(ahead.Load())) }, node.URL))
 	m.matches(4)
 	ahead.Store(0)
-	node.followed.Store(5)
 	node.Open(16)
+	node.decide(t, 5)
 	m.awaitFollowed(5)
 }
 
@@ -92,14 +106,15 @@ func TestABacklogThatIsAgreedInSightCountsAsFollowed(t *testing.T) {
 	node := newVoter(t, 4, 0)
 	m := start(t, config(t.TempDir(), func() time.Time { return net.Due(10_000) }, node.URL))
 	m.matches(4)
-	node.followed.Store(5)
 	node.Open(16)
+	node.decide(t, 5)
 	m.awaitFollowed(5)
 }
 
 func TestAMirrorRemembersWhatItHasFollowed(t *testing.T) {
-	node, dir := newVoter(t, 8, 3), t.TempDir()
+	node, dir := newVoter(t, 8, 0), t.TempDir()
 	m := start(t, config(dir, node.Now, node.URL))
+	node.decide(t, 3)
 	m.awaitFollowed(3)
 	m.stop()
 	node.followed.Store(0)
@@ -111,19 +126,43 @@ func TestAMirrorRemembersWhatItHasFollowed(t *testing.T) {
 
 // Otherwise a power cut before the first round would make it look emptied.
 func TestAMirrorFollowsBlocksBeforeTheFirstRound(t *testing.T) {
-	node := newVoter(t, 0, 3)
+	node := newVoter(t, 0, 0)
 	node.Seal(2)
-	start(t, config(t.TempDir(), node.Now, node.URL)).awaitFollowed(3)
+	m := start(t, config(t.TempDir(), node.Now, node.URL))
+	node.decide(t, 3)
+	m.awaitFollowed(3)
 }
 
 func TestAMirrorOrRelayFollowsOnAnotherMirrorsWord(t *testing.T) {
-	node := newVoter(t, 16, 5)
+	node := newVoter(t, 16, 0)
 	first := start(t, config(t.TempDir(), node.Now, node.URL))
-	for _, dir := range []string{t.TempDir(), ""} {
+	node.decide(t, 3)
+	first.awaitFollowed(3)
+	for i, dir := range []string{t.TempDir(), ""} {
 		c := config(dir, node.Now, first.url)
 		c.RelayBytes = 1 << 20
-		start(t, c).awaitFollowed(5)
+		m := start(t, c)
+		m.awaitFollowed(api.FollowedUnknown)
+		node.followed.Store(uint64(4 + i))
+		m.awaitFollowed(uint64(4 + i))
 	}
+}
+
+// The upstream was cut off, or restored, at height 5. The mirror starts only afterwards, or was away since height 3.
+func TestAWordThatStandsStillMakesNoBlockFollowed(t *testing.T) {
+	stale := newVoter(t, 16, 5)
+	m := start(t, config(t.TempDir(), stale.Now, stale.URL))
+	m.matches(16)
+	m.wantStill(fmt.Sprint(api.FollowedUnknown), stale)
+
+	node := newVoter(t, 16, 0)
+	m = start(t, config(t.TempDir(), node.Now, node.URL))
+	m.matches(16)
+	node.decide(t, 3)
+	m.awaitFollowed(3)
+	node.followed.Store(5)
+	m.awaitFollowed(4)
+	m.wantStill("4", node)
 }
 
 func TestOnlyThePinOrAMajorityMakesABlockFollowed(t *testing.T) {
@@ -133,12 +172,20 @@ func TestOnlyThePinOrAMajorityMakesABlockFollowed(t *testing.T) {
 	m := start(t, settings)
 	m.matches(16)
 	m.wantStill("0", a)
-	b.followed.Store(3)
+	a.decide(t, 5)
+	m.wantStill("0", a)
+	b.decide(t, 3)
 	m.awaitFollowed(3)
-	c.followed.Store(4)
+	c.decide(t, 4)
 	m.awaitFollowed(4)
-	c.followed.Store(99) // a block that the mirror lacks
-	m.wantStill("4", c)
+}
+
+func TestABlockThatAMirrorLacksIsNotFollowed(t *testing.T) {
+	node := newVoter(t, 16, 0)
+	m := start(t, config(t.TempDir(), node.Now, node.URL))
+	m.matches(16)
+	node.decide(t, 99)
+	m.wantStill(fmt.Sprint(api.FollowedUnknown), node)
 }
 
 // Neither a folder nor a member of an older release says what was followed. Members must not take that for an emptied
@@ -158,11 +205,11 @@ func TestAMirrorThatCannotKnowWhatItHasFollowedSaysSo(t *testing.T) {
 // Otherwise a kill just then would leave it looking emptied, and members that restart would wait for ever.
 func TestAMirrorSaysThatItHasFollowedOnlyWhatItHasSaved(t *testing.T) {
 	for range 10 {
-		node, dir := newVoter(t, 8, 3), t.TempDir()
+		node, dir := newVoter(t, 8, 1), t.TempDir()
 		m := start(t, config(dir, node.Now, node.URL))
-		for end := time.Now().Add(time.Minute); m.followed() != "3" && time.Now().Before(end); {
+		for end := time.Now().Add(time.Minute); m.followed() != "1" && time.Now().Before(end); {
 		}
-		if saved, err := durable.Load(filepath.Join(dir, "followed")); string(saved) != "3" {
+		if saved, err := durable.Load(filepath.Join(dir, "followed")); string(saved) != "1" {
 			t.Fatalf("it says that it has followed height %s, and has saved %q (%v)", m.followed(), saved, err)
 		}
 		m.stop()

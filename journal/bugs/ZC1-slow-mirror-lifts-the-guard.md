@@ -37,6 +37,6 @@ A mirror has followed a block once it holds it, and its pin or over half of its 
 **Cost.** A mirror asks each upstream for its newest round once more for each block, and each second while it holds a block that it has not followed.
 Members of `bd7d54a` give no word. So until a mirror's pin, or over half of its upstreams, are upgraded, a member that lists it waits for its whole list.
 
-**What is left** is [M1](M1-old-disk-fork.md)'s remainder. A mirror that was down can take its height from a pin that was cut off at about the time of the snapshots and never restarted, or from a mirror that went down then.
+**The fix caused** [YG1](YG1-stale-word-lifts-the-guard.md), which is fixed, and [YG2](YG2-member-and-its-mirror-wait-for-each-other.md), which is open. The table above is from before YG1's fix.
 
 **Tests that were replaced.** `TestOnlyABlockThatWasBegunInSightCountsAsFollowed` checked the rule of the clock, and is gone. The others of that file now run a whole mirror.
