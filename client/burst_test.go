@@ -155,3 +155,25 @@ func TestABurstAtAProxyThatQueuesIsAnsweredOverHTTP1(t *testing.T) {
 		wantSealsAnswered(t, startMirrors(t, 1, queueing()).client())
 	})
 }
+
+// Each of 100 workers makes its next read when its last has ended, so their line is long, but cannot grow.
+func TestAFixedPoolOfReadersFailsNoRead(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(2000)
+		c := startMirrors(t, 1, slow(2*time.Second, always(200, nil))).client()
+		var failed atomic.Int64
+		var workers sync.WaitGroup
+		for worker := range uint64(100) {
+			workers.Go(func() {
+				for i := range uint64(6) {
+					if _, err := c.Transcript(t.Context(), 1+100*i+worker); !errors.Is(err, beacon.ErrMalformed) {
+						failed.Add(1)
+					}
+				}
+			})
+		}
+		if workers.Wait(); failed.Load() > 0 {
+			t.Errorf("%d reads failed", failed.Load())
+		}
+	})
+}

@@ -450,3 +450,38 @@ func loseDatagrams(t *testing.T, roundTrip time.Duration) {
 		}
 	}
 }
+
+// The lease brings the newest rounds of the backlog too, and those are not late.
+func TestAClientOnLeasesGivesNoReplacedSealAfterAHalt(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		n, l := network(), shortLookahead()
+		height, kept := n.HeightOf(n.EpochOf(30)), l.seal
+		first := n.RoundsThrough(height-1) + 1
+		isResumed := func() bool { return current() >= first+2 }
+		l.head = func() uint64 {
+			if isResumed() {
+				return current()
+			}
+			return min(current(), first-1)
+		}
+		l.seal = func(asked uint64) *spec.Seal {
+			if asked > height && current() <= n.RoundsThrough(height) {
+				return nil
+			} else if asked == height && !isResumed() && kept(asked) != nil {
+				return n.OtherSeal(height)
+			}
+			return kept(asked)
+		}
+		c, _ := onLeases(t, l)
+		for r, err := range c.Watch(t.Context(), 11) {
+			if err != nil {
+				t.Fatal(err)
+			} else if !bytes.Equal(r.JSON(), served(r.Number)) {
+				t.Errorf("round %d has the replaced certificate", r.Number)
+			}
+			if r.Number == n.RoundsThrough(height) {
+				return
+			}
+		}
+	})
+}

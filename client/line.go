@@ -99,7 +99,7 @@ type line struct {
 // A growth tells a line that keeps growing from a burst that is being worked off. It remembers lengths for one or two
 // spans of [idleLimit], or an old burst would excuse any line that is shorter.
 type growth struct {
-	at           time.Duration // when the line last reached the greatest length that is remembered
+	at           time.Duration // when the line last grew beyond every length that is remembered
 	spanAt       time.Duration // when the present span began
 	most, before int           // the greatest length in that span, and in the one before
 }
@@ -110,10 +110,10 @@ func (g *growth) noteArrival(length int, now time.Duration) {
 	} else if now-g.spanAt >= idleLimit {
 		g.spanAt, g.most, g.before = now, 0, g.most
 	}
-	g.most = max(g.most, length)
-	if length >= max(g.most, g.before) {
+	if length > max(g.most, g.before) {
 		g.at = now
 	}
+	g.most = max(g.most, length)
 }
 
 // noteEnded keeps a read that was ended unanswered from making the line seem to shrink.

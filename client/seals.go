@@ -144,7 +144,9 @@ func (c *Client) mayBeReplaced(from origin, seal *blockSeal, round uint64) bool 
 	isFirst, wasNewest := !seal.inUse.Load(), seal.wasNewestFor(from.server)
 	if (!isFirst && !wasNewest) || age(seal.cameAt, time.Now()) <= sealLasts {
 		return false
-	} else if isFirst && wasNewest && !from.leased { // a lease has asked for the seal again by datagram
+	}
+	isJustAsked := from.leased && (round-1)%c.chain.RoundsPerBlock() == 0 // by datagram, a round before its block
+	if isFirst && wasNewest && !isJustAsked {
 		return true
 	}
 	c.hearings.mu.Lock()

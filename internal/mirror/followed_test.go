@@ -12,6 +12,7 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 func (m running) followed() string {
@@ -178,6 +179,20 @@ func TestOnlyThePinOrAMajorityMakesABlockFollowed(t *testing.T) {
 	m.awaitFollowed(3)
 	c.decide(t, 4)
 	m.awaitFollowed(4)
+}
+
+// The mirror was down with one member, which halted the beacon. The other members never stopped, so no disk is old.
+func TestAMirrorThatReturnsInAHaltFollowsTheMembersThatStayedUp(t *testing.T) {
+	if known.Bug(t, "UP3", `it has followed height "1"`) {
+		return
+	}
+	a, b, restarted := newVoter(t, 16, 5), newVoter(t, 16, 5), newVoter(t, 16, 0)
+	m := start(t, config(t.TempDir(), a.Now, a.URL, b.URL, restarted.URL))
+	m.matches(16)
+	apitest.Eventually(t, "it has asked", func() bool { return m.followed() != "0" })
+	if height := m.followed(); height != "5" {
+		t.Errorf("it has followed height %q", height)
+	}
 }
 
 func TestABlockThatAMirrorLacksIsNotFollowed(t *testing.T) {

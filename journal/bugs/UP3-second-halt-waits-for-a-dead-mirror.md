@@ -1,6 +1,6 @@
 # UP3: After some halts, restarted members wait for a dead mirror
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestABacklogThatIsAgreedInSightCountsAsFollowed`
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestABacklogThatIsAgreedInSightCountsAsFollowed`, and `TestAMirrorThatReturnsInAHaltFollowsTheMembersThatStayedUp`, which is expected to fail
 
 **How it shows.** One operator of four is gone, with member and mirror. The other members are killed for a minute, return, and are killed again while they clear the backlog.
 They then abstain until the dead mirror returns, though both live mirrors ran throughout and no disk is old (P24). So does a member whose only live mirror was down with it.
@@ -16,6 +16,6 @@ Either takes more than f faults. Taking the dead mirror out of `restore-from` en
 | The same, but only for a mirror that never restarted | A paused mirror is on time by its rounds as it wakes, a lookahead before its blocks are. That was XK4's third case. |
 | Give up on a dead mirror after some minutes | The fork of XK4 comes some minutes later. |
 
-**Fix and cost.** Those of [ZC1](ZC1-slow-mirror-lifts-the-guard.md). Members say what they have seen decided since their start, which holds for a backlog too. A mirror that returns learns it from those that stayed up.
+**Fix and cost.** Those of [ZC1](ZC1-slow-mirror-lifts-the-guard.md). Members say what they have seen decided since their start, which holds for a backlog too.
 
-**What is left** is P24's condition. If the live mirrors missed the last blocks, and their upstreams have restarted since, members wait for their whole list. They see just what restored members would.
+**What is left** is P24's condition. If the live mirrors missed the last blocks, members wait for their whole list. For a while a returning mirror took the word of those that had stayed up, which ended that halt. But it gave two values ([YG1](YG1-stale-word-lifts-the-guard.md)).
