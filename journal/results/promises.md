@@ -22,6 +22,10 @@ It was too short for a final tile, or for P56's planted fault. The new steps wer
 
 **That run's "kept" for P55+ does not count.** All its timed look-ups came from clients that had run for minutes, so it missed [KB13](../bugs/KB13-draws-wait-for-a-majority.md). A new client now makes one while half of the list is dead.
 
+**It ran once more on 4a2e564b,** still without that step: 79 kept, P31 and P37 unsure, and P31+ broken, which is [YP1](../bugs/YP1-waves-outrun-the-pauses.md). The judge caught all 93 planted faults.
+The same tester kept a record of three clusters of 7 or 8 members, through 494 rounds, 239 faults and 17 handovers, and played known bugs beside it. Of 302 promises, 114 were kept, at least in part, 1 was unsure and 166 were not exercised.
+21 were broken, most of them by ZC1 and ZC2, and the rest by K4, KB13, G7, CL3, UP6 and YP1.
+
 ### At 12 members, since `bd7d54a`
 Each ran once, on a machine that others used. The check has not been run at 120 members since d04e1be9.
 
