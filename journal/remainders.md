@@ -9,6 +9,7 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | M1 | Every listed mirror answers, and none has followed the last blocks. | [WL1](bugs/WL1-every-listed-mirror-emptied.md) |
 | M1 | Snapshots from before the first seal outrun an empty mirror. Members that have forked, and then move on to the true chain, keep serving their false rounds. | [UP5](bugs/UP5-members-outrun-their-mirror.md) |
 | M1 | `resume` is given false numbers. | [DR7](bugs/DR7-unsafe-resume.md) |
+| M1 | An emptied mirror is filled from the restored members with `restore`, and then counts as having answered (YG3; one run). | [WL1](bugs/WL1-every-listed-mirror-emptied.md) |
 | G3 | A mirror that returns is not heard at once. | [G3](bugs/G3-retired-keys.md) |
 | G3 | The page, a client with one mirror and an offline check can compare nothing. | [Q6](bugs/Q6-retired-keys-forge-their-past.md) |
 | FO3 | Thieves run a mirror's pin or majority, or meet a frozen member among 4, 5 or 7. | [a review](attacking-notices-and-hearings.md) |
@@ -25,6 +26,7 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | LB2 | A block that very few members hold is found slowly. | [LB1](bugs/LB1-large-block-never-arrives.md) |
 | KB25 | With no majority, a relay's first read of a distant round can get 503. | [RC2](bugs/RC2-relay-has-no-past.md) |
 | G7 | Thousands of reads at once take over 5 s at near mirrors too. | [G7](bugs/G7-burst-of-reads.md) |
+| YS3 | Behind a busy balancer, all three asks for a lineage can reach the one mirror that lags, and `get` then ends with 2 (YV1; 9 runs of 150). | [YS2](bugs/YS2-lagging-mirror-looks-forged.md) |
 | KB24 | Several networks take all of a relay's workers while a mirror hangs. | [SV3](bugs/SV3-one-reader-blocks-the-past.md) |
 | RE3 | The flood comes from thousands of other networks. | [RE3](bugs/RE3-flood-hides-old-draws.md) |
 | H9 | In a browser, look-ups hold all four places at a server. | [RE1](bugs/RE1-reads-wait-behind-look-ups.md) |

@@ -8,5 +8,6 @@
 The backlog's newest copies are not late, and were built before the late one had the seal read again.
 
 **Fix.** Only the copy of a block's first round is spared. If that is late, the seal is read again as before.
+The test fails without that. Three reruns of the tester's script gave no wrong bytes, but prove nothing, since their resumes happened to pin the same certificates.
 
 **Cost.** One request, if the first copy that a client uses of the newest block is not of its first round. TypeScript has no leases.

@@ -2,8 +2,8 @@
 
 **State:** fixed. **Found by:** a tester. **Test:** `TestAWordThatStandsStillMakesNoBlockFollowed`
 
-**How it showed.** Three members of four returned on snapshots, and the only mirror to answer had gone down long before those were taken. Rounds got two values (P1) in two cases, each run once. The older rule had halted in both.
-In one, the mirror's pin had been cut off at the time of the snapshots. In the other, its upstream was a mirror that was restored with the members.
+**How it showed.** Three members of four returned on snapshots, and the only mirror to answer had gone down long before those were taken. Rounds got two values (P1) in three cases, each run once. The older rule had halted in all.
+In one, the mirror's pin had been cut off at the time of the snapshots. In the others, its upstreams were mirrors that were restored with the members, as the guide's layout allows.
 
 **Cause.** [ZC1](ZC1-slow-mirror-lifts-the-guard.md)'s fix took an upstream's word for what had been followed, however old that word was.
 
@@ -17,7 +17,7 @@ In one, the mirror's pin had been cut off at the time of the snapshots. In the o
 
 | on real processes, once each | result |
 | --- | --- |
-| both cases of this bug, WL1, XK4, a paused mirror, and snapshots of two ages | no vote |
+| the three cases of this bug, WL1, XK4, a paused mirror, and snapshots of two ages | no vote |
 | ZC1 | one value |
 | ZC2, and a second kill in a backlog | went on |
 | all are killed: five times at random, before round 1, in a late chain's first backlog, behind a relay or a mirror's mirror, or after their mirrors | went on |

@@ -13,3 +13,5 @@ The Go client follows the same rule for seals, tiles, stamps, members' names and
 
 **Cost.** A liar that names no total is no longer called one, and can have its lineage read twice more. So can an export, whose total the Go and TypeScript clients never take for complete.
 In Go, one that lacks a needed handover is now unavailable, not invalid. Its answer is refused as before.
+
+**What is left.** Other readers take turns at a balancer too, so all three asks can reach the mirror that lags. A second tester's `get` then ended as unavailable in 9 runs of 150 (YV1). No false stamp passed in 35 cases with liars.
