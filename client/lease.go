@@ -220,12 +220,13 @@ func (h *holding) tell(a *lease.Answer) {
 // prepare asks for the next seal that the client lacks, from one to two blocks before it is needed. Where in that time
 // differs between clients, so that a crowd spreads out. Each rank begins a round later, so that one mirror is enough.
 // If a block is about to begin without the next seal, the two best ranks ask for its own again, because of resumes.
+// The best has asked for the next one before that.
 func (h *holding) prepare(next uint64) {
 	c, perBlock := h.client, h.client.chain.RoundsPerBlock()
 	c.prepareRound(next)
 	c.feed.mu.Lock()
 	defer c.feed.mu.Unlock()
-	lead := perBlock + uint64(c.rules.Seed)%perBlock - min(uint64(h.rank), perBlock/4)
+	lead := perBlock + 1 + uint64(c.rules.Seed)%perBlock - min(uint64(h.rank), perBlock/4)
 	for height := c.heightOf(next); height <= c.heightOf(next+lead); height++ {
 		asksAgain := h.rank < 2 && next == (height-1)*perBlock+1 && c.heldSeal(next+perBlock) == nil
 		if c.heldSeal(c.lastRoundOf(height)) != nil && !asksAgain {

@@ -144,9 +144,10 @@ func (c *Client) mayBeReplaced(from origin, seal *blockSeal, round uint64) bool 
 	isFirst, wasNewest := !seal.inUse.Load(), seal.wasNewestFor(from.server)
 	if (!isFirst && !wasNewest) || age(seal.cameAt, time.Now()) <= sealLasts {
 		return false
-	}
-	isJustAsked := from.leased && (round-1)%c.chain.RoundsPerBlock() == 0 // by datagram, a round before its block
-	if isFirst && wasNewest && !isJustAsked {
+	} else if isFirst && from.leased {
+		// A lease has asked for the seal again just before its block. After a halt, it brings the newest round first.
+		round -= (round - 1) % c.chain.RoundsPerBlock()
+	} else if isFirst && wasNewest {
 		return true
 	}
 	c.hearings.mu.Lock()
