@@ -195,7 +195,7 @@ func (l *line) change(apply func()) {
 	apply()
 	l.conns = slices.DeleteFunc(l.conns, (*connection).isClosed)
 	now := l.client.clock.now()
-	l.serve(&l.pressing, now, func(t *turn) bool { return l.isImpatient(t, now) })
+	l.serve(&l.pressing, now, func(t *turn) bool { return l.goesFirst(t, now) })
 	l.serve(&l.reads, now, func(t *turn) bool { return !isLookUp(t.path) || l.lookUps < mostLookUps })
 	l.serve(&l.pressing, now, func(*turn) bool { return true })
 	if l.dialling == 0 {
@@ -229,6 +229,12 @@ func (l *line) serve(queue *list.List, now time.Duration, may func(*turn) bool) 
 			end(queue, place, nil)
 		}
 	}
+}
+
+// goesFirst reports whether a turn takes a free connection before the reads. A dial puts off a stream's next dial,
+// but not its turn, or the reads would take the very connection that was made for it.
+func (l *line) goesFirst(t *turn, now time.Duration) bool {
+	return l.isImpatient(t, now) || (t.kind == feeding && now-t.since >= hedge+l.handshake)
 }
 
 // isImpatient reports whether a turn has waited so long that it is worth a handshake. That takes longer with each
