@@ -234,10 +234,10 @@ func TestRegisterSendsOnceABlockFromWhenTheWindowNears(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		closes := time.Now().Add(time.Hour)
 		claim, _ := claimOn(registrar(), "later", closes)
-		var posts []time.Time
+		var posts atomic.Int64
 		f := newFleet(func(r *http.Request) (*http.Response, error) {
 			if strings.HasSuffix(r.URL.Path, "/v1/draws") {
-				posts = append(posts, time.Now())
+				posts.Add(1)
 			}
 			return stamping("lotto", 1)(r)
 		})
@@ -245,8 +245,8 @@ func TestRegisterSendsOnceABlockFromWhenTheWindowNears(t *testing.T) {
 		opens := closes.Add(-c.Chain().Lookahead())
 		ctx, cancel := context.WithDeadline(t.Context(), opens.Add(time.Second))
 		defer cancel()
-		if _, err := c.Register(ctx, claim.Bytes()); !errors.Is(err, context.DeadlineExceeded) || len(posts) != 4 {
-			t.Errorf("got %v, after sending at %v", err, posts)
+		if _, err := c.Register(ctx, claim.Bytes()); !errors.Is(err, context.DeadlineExceeded) || posts.Load() != 4 {
+			t.Errorf("got %v, after sending %d times", err, posts.Load())
 		}
 		claim.Count++
 		if _, err := c.Register(t.Context(), claim.Bytes()); !errors.Is(err, beacon.ErrInvalid) {

@@ -701,6 +701,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YD2](bugs/YD2-steady-line-counts-as-growing.md) | A long line of reads that did not grow had reads failed | fixed | a tester |
 | [YL3](bugs/YL3-read-dials-in-a-backlog.md) | A read that was held back in a halt opened a connection in the backlog | fixed | CI |
 | [YL4](bugs/YL4-reads-take-a-streams-connection.md) | Reads took the connections that were made for a stream | fixed | CI |
+| [YL5](bugs/YL5-test-counts-without-a-lock.md) | A test counted requests without a lock | fixed | a review |
 | [YF1](bugs/YF1-bad-tile-keeps-out-its-neighbours.md) | One bad tile of an archive kept its neighbours from being fetched | fixed | a tester |
 | [YS4](bugs/YS4-retired-mirror-forgets-its-pruning.md) | A retired mirror said that it was still fetching shares that it had dropped | fixed | a tester |
 | [YH3](bugs/YH3-watch-warns-of-a-sound-export.md) | `watch` warned of a sound export | fixed | a review |
