@@ -171,10 +171,10 @@ func cutAllPower(r *Run) {
 	r.Logf("cut the power")
 	r.Kill(r.All())
 	r.restartMirrors(func() { r.must(r.Volume().Remount()) })
-	r.expectShown(confirmed, mirror)
+	r.awaitPlans(history.Reader.LookUpAlone, confirmed, mirror)
 	r.ExpectRecovery(sealed, func() {
 		r.Restart(member)
-		r.expectShown(confirmed, r.Net.Members[member[0]])
+		r.awaitPlans(history.Reader.LookUpAlone, confirmed, r.Net.Members[member[0]])
 		r.Restart(r.All().Without(member))
 	})
 }
@@ -230,10 +230,16 @@ func restoreAll(r *Run) {
 
 // expectShown waits until each server shows a plan for each ID.
 func (r *Run) expectShown(ids []string, servers ...*devnet.Process) {
+	r.awaitPlans(history.Reader.LookUp, ids, servers...)
+}
+
+type lookUp func(r history.Reader, ctx context.Context, id string) (registered bool)
+
+func (r *Run) awaitPlans(finds lookUp, ids []string, servers ...*devnet.Process) {
 	deadline := time.Now().Add(RejoinEmpty)
 	for _, p := range servers {
 		for _, id := range ids {
-			r.await("the plan of "+id+" at "+p.Name, deadline, func() bool { return r.reader(p).LookUp(r.ctx, id) })
+			r.await("the plan of "+id+" at "+p.Name, deadline, func() bool { return finds(r.reader(p), r.ctx, id) })
 		}
 	}
 }

@@ -47,6 +47,25 @@ func (r Reader) LookUp(ctx context.Context, id string) (registered bool) {
 	return saysRegistered(body)
 }
 
+// LookUpAlone is [Reader.LookUp] for a server that is cut off from the beacon. That cannot know whether an overdue
+// round is out, and so sends the stamp in a refusal. This records it as a registration, which the stamp must bear out.
+func (r Reader) LookUpAlone(ctx context.Context, id string) (registered bool) {
+	read := Read{Server: r.Server, Document: Draw, Draw: id, Asked: time.Now()}
+	status, body := get(ctx, r.URL+"/v1/draws/"+id, patience)
+	var refusal struct{ Stamp string }
+	if status == http.StatusServiceUnavailable && json.Unmarshal(body, &refusal) == nil && refusal.Stamp != "" {
+		status, body = http.StatusOK, Registration(refusal.Stamp)
+	}
+	read.Status, read.Answered = status, time.Now()
+	r.History.AddRead(read, body)
+	return saysRegistered(body)
+}
+
+// Registration returns an answer which says that a stamp, in hexadecimal, proves a plan.
+func Registration(stamp string) []byte {
+	return fmt.Appendf(nil, `{"status":"registered","stamp":%q}`, stamp)
+}
+
 func saysRegistered(body []byte) bool {
 	var answer struct{ Status string }
 	_ = json.Unmarshal(body, &answer) // the checker finds fault with the answer
