@@ -78,14 +78,18 @@ func (f *batchFlags) register(ctx context.Context, path string, stdout, stderr i
 	if err != nil {
 		return err
 	}
+	claim, _ := batch.Cut() // it is not empty
+	// A slow reader can hold the printing up until members no longer take the claim, so it is sent meanwhile.
+	printing, printed := context.WithCancel(ctx)
+	go c.Register(printing, claim) // registerParts tells how that went
 	tickets := filepath.Join(f.out, ticketsFile)
 	err = writeTickets(ctx, tickets, stdout, batch.Len(), func(i int, file, out io.Writer) error {
 		t := batch.Ticket(i)
 		_, err := file.Write(t.JSON())
 		return cmp.Or(err, f.printTicket(out, t))
 	})
-	claim, _ := batch.Cut() // it is not empty
-	if err != nil {         // some codes may be out already
+	printed()
+	if err != nil { // some codes may be out already
 		_, failure := registerParts(ctx, c, claim, stderr)
 		return errors.Join(err, failure)
 	}
