@@ -7,14 +7,20 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
@@ -79,6 +85,47 @@ func roundAt(ctx context.Context, t *testing.T, address string, round uint64) (b
 	url := fmt.Sprintf("http://%s/v1/rounds/%d?wait=5s", address, round)
 	until(ctx, t, url, func() bool { body = fetchFrom(ctx, url); return body != "" })
 	return body
+}
+
+// The blocks may come from restored members. Only a folder that held some before can be that of an older mirror.
+func TestAMirrorHasFollowedNothingThatRestoreGaveIt(t *testing.T) {
+	t.Parallel()
+	network := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli() - 10_000, PeriodMS: 500, RoundsPerEpoch: 2, EpochsPerBlock: 1})
+	source, stop := apitest.Live(network, 3)
+	t.Cleanup(stop)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	dir := t.TempDir()
+	genesis, mark := filepath.Join(dir, "genesis.json"), filepath.Join(dir, "followed")
+	chaintest.Must(0, os.WriteFile(genesis, network.Info(), 0o644)) // as a mirror that has lost its store leaves it
+	wantAfterRestore := func(folder, want string) {
+		t.Helper()
+		restore := exec.CommandContext(ctx, "tallyglass", "restore", "--genesis", genesis, "--dir", dir, "--from", source)
+		if out, err := restore.CombinedOutput(); err != nil {
+			t.Fatalf("restore: %v\n%s", err, out)
+		}
+		address := memberAddress()
+		mirror := start(ctx, t, "tallyglass", "mirror", "--chain", network.Hash().String(), "--dir", dir,
+			"--http", address, "--upstream", "http://"+memberAddress()) // which is down
+		var got string
+		until(ctx, t, "the mirror answers", func() bool {
+			got = apitest.Get("http://" + address + "/v1/rounds/latest?held=true").Header.Get(api.FollowedHeader)
+			return got != ""
+		})
+		mirror.Process.Kill()
+		mirror.Wait()
+		if got != want {
+			t.Errorf("in a folder %s, the mirror has followed height %s, and not %s", folder, got, want)
+		}
+	}
+	wantAfterRestore("that was emptied", "0")
+
+	chaintest.Must(0, os.Remove(mark))
+	wantAfterRestore("of an older release", fmt.Sprint(api.FollowedUnknown))
+
+	chaintest.Must(0, durable.Save(mark, []byte("17")))
+	chaintest.Must(0, os.RemoveAll(filepath.Join(dir, "store")))
+	wantAfterRestore("that has lost only its store", "17")
 }
 
 // The other three go on, so no disk is old. But the member and its mirror each wait for the other's word.

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -34,13 +35,22 @@ func parseFollowed(file []byte, certified uint64) uint64 {
 	return height
 }
 
-func (c Config) followedPath() string { return filepath.Join(c.Dir, "followed") }
+func followedPath(dir string) string { return filepath.Join(dir, "followed") }
+
+// MarkNew notes that no mirror has followed anything in a data folder, unless that says otherwise. Blocks without
+// such a note pass for those of a mirror of an older release, which counts as an answer to restored members.
+func MarkNew(dir string) error {
+	if _, err := durable.Load(followedPath(dir)); !errors.Is(err, durable.ErrLost) {
+		return err
+	}
+	return durable.Save(followedPath(dir), []byte("0"))
+}
 
 func (m *mirror) saveFollowed(height uint64) {
 	if m.isRelay() {
 		return
 	}
-	if err := durable.Save(m.followedPath(), strconv.AppendUint(nil, height, 10)); err != nil {
+	if err := durable.Save(followedPath(m.Dir), strconv.AppendUint(nil, height, 10)); err != nil {
 		m.Log.Warn("the height that this mirror has followed cannot be saved; check the disk", "error", err)
 	}
 }

@@ -217,6 +217,25 @@ func TestAMirrorThatCannotKnowWhatItHasFollowedSaysSo(t *testing.T) {
 	start(t, config(dir, node.Now, node.URL)).wantStill(fmt.Sprint(api.FollowedUnknown), node)
 }
 
+// The store may be a copy of a restored member's. A mirror that only loses its genesis keeps what it has followed.
+func TestAMirrorHasFollowedNothingInAStoreThatWasPutInItsFolder(t *testing.T) {
+	node, first, second := newVoter(t, 16, 0), t.TempDir(), t.TempDir()
+	m := start(t, config(first, node.Now, node.URL))
+	m.matches(16)
+	node.decide(t, 3)
+	m.awaitFollowed(3)
+	m.stop()
+	node.followed.Store(0)
+	chaintest.Must(0, os.CopyFS(filepath.Join(second, "store"), os.DirFS(filepath.Join(first, "store"))))
+	chaintest.Must(0, os.Remove(filepath.Join(first, "genesis.json")))
+	for dir, height := range map[string]string{first: "3", second: "0"} {
+		m = start(t, config(dir, node.Now, node.URL))
+		m.matches(16)
+		m.wantStill(height, node)
+		m.stop()
+	}
+}
+
 // Otherwise a kill just then would leave it looking emptied, and members that restart would wait for ever.
 func TestAMirrorSaysThatItHasFollowedOnlyWhatItHasSaved(t *testing.T) {
 	for range 10 {

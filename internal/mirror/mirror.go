@@ -179,7 +179,7 @@ func (m *mirror) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	file, err := durable.Read(m.followedPath())
+	file, err := durable.Read(followedPath(m.Dir))
 	if err != nil {
 		return err
 	}
@@ -303,6 +303,10 @@ func (c Config) findChain(ctx context.Context) (*spec.Chain, error) {
 	}
 	chain, err := c.fetchChain(ctx)
 	if err != nil {
+		return nil, err
+	}
+	// Mirrors of every release keep the genesis, so any blocks here were put in by something else.
+	if err := MarkNew(c.Dir); err != nil {
 		return nil, err
 	}
 	return chain, durable.Replace(path, chain.Info(), 0o644)
