@@ -697,6 +697,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YL2](bugs/YL2-mirror-names-an-unsaved-height.md) | A mirror named a followed height before it had saved it | fixed | CI |
 | [YG1](bugs/YG1-stale-word-lifts-the-guard.md) | An upstream's stale word let restored members fork | fixed | a tester |
 | [YG2](bugs/YG2-member-and-its-mirror-wait-for-each-other.md) | A member and a mirror that follows only it wait for each other | open | a tester |
+| [YG3](bugs/YG3-filled-folder-passes-for-an-old-mirror.md) | A mirror's folder that was filled from restored members let them fork | fixed | a tester |
 | [YD1](bugs/YD1-backlog-keeps-a-replaced-seal.md) | After a resume, a client on leases gave a backlog's rounds with the replaced certificate | fixed | a tester |
 | [YD2](bugs/YD2-steady-line-counts-as-growing.md) | A long line of reads that did not grow had reads failed | fixed | a tester |
 | [YL3](bugs/YL3-read-dials-in-a-backlog.md) | A read that was held back in a halt opened a connection in the backlog | fixed | CI |

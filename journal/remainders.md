@@ -9,7 +9,7 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | M1 | Every listed mirror answers, and none has followed the last blocks. | [WL1](bugs/WL1-every-listed-mirror-emptied.md) |
 | M1 | Snapshots from before the first seal outrun an empty mirror. Members that have forked, and then move on to the true chain, keep serving their false rounds. | [UP5](bugs/UP5-members-outrun-their-mirror.md) |
 | M1 | `resume` is given false numbers. | [DR7](bugs/DR7-unsafe-resume.md) |
-| M1 | An emptied mirror is filled from the restored members with `restore`, and then counts as having answered (YG3; one run). | [WL1](bugs/WL1-every-listed-mirror-emptied.md) |
+| M1 | A restored member's store is copied by hand beside a `genesis.json`, with no sound file `followed`. A mirror on that folder counts as having answered. | [YG3](bugs/YG3-filled-folder-passes-for-an-old-mirror.md) |
 | G3 | A mirror that returns is not heard at once. | [G3](bugs/G3-retired-keys.md) |
 | G3 | The page, a client with one mirror and an offline check can compare nothing. | [Q6](bugs/Q6-retired-keys-forge-their-past.md) |
 | FO3 | Thieves run a mirror's pin or majority, or meet a frozen member among 4, 5 or 7. | [a review](attacking-notices-and-hearings.md) |

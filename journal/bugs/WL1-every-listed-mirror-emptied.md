@@ -21,4 +21,4 @@
 `TestRestoredMembersDoNotVoteWhileTheirMirrorIsDown` began with just that, and so demanded the vote that forks here. Its mirror now follows a block before the first restart. Its checks and limits are unchanged.
 
 **What is left** is [M1](M1-old-disk-fork.md)'s remainder. A list counts if any mirror on it has followed something, however long ago, or does not say.
-A tester got two values that way in one run (YG3), by filling an emptied mirror's folder with `restore`, which the guides give only for members. Such a folder looks like an older release's. No fix was tried; `restore` could write a `followed` of 0.
+A folder that was filled with `restore` gave two values that way, which was [YG3](YG3-filled-folder-passes-for-an-old-mirror.md).
