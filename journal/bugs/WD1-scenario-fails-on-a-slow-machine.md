@@ -1,0 +1,24 @@
+# WD1: `draws-crashes` failed now and then
+
+**State:** fixed in part. **Found by:** CI. **Test:** `tallylab chaos draws-crashes`
+
+**How it showed.** The scenario failed once in CI, after 299 s, which is the length of a whole run. Only that line of its log was kept. **We did not find which check failed there.**
+
+| runs on 8 cores | result |
+| --- | --- |
+| 10 at once | 8 passed, and 2 failed after 165 s |
+| 20 at once, and for a while a compiler | 15 passed, 2 failed after 185 s, and 3 at their ends |
+| 26 at once, and a compiler and a test | 23 failed by being late, which shows only that the cores were too few |
+| 12 at once, with the disk dead for up to 5 s before the mirrors were killed | all passed |
+
+**The early failures were the scenario's fault.** After the power cut, one mirror and one member must each show every plan alone. If that took over 3 s, a plan's round fell due meanwhile.
+A lone server cannot know whether that round is out, so it sends the stamp in a 503 ([E3](E3-draw-hidden-in-a-halt.md)). Both clients take that, but the scenario waited a minute for a 200.
+
+**Fix.** Those two look-ups take a stamp in a refusal, and the checker verifies that it holds the plan. Every other look-up still needs a 200, and so do these plans at every server in the end.
+With a pause of 5 s put in before the restart, the old scenario failed in three runs of three, and the new one passed in three of three.
+
+**The failures at the end** had round 1 up to 6 s late, since the compiler ran while those chains began. That is [KB10](KB10-crowded-cores-at-120.md), and it fits CI's line.
+There, this scenario began in the same second as the simulation, the model and two builds from nothing. Those had idle priority, which covers neither the disk nor a core's other thread.
+They now run after the scenarios. No limit, load or seed has changed. CI's last lines now also say which promise a scenario broke.
+
+**Cost.** CI takes about 8 minutes longer.
