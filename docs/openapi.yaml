@@ -84,14 +84,14 @@ paths:
             Tallyglass-Followed:
               description: |
                 Comes with a mirror's answer to `held`, and with its refusal. It is the newest height that the mirror
-                has held while its pin, or over half of its upstreams, went up to that height in this header or the next.
+                has held while its pin, or over half of its upstreams, went up to that height in the next header.
                 It is 0 if there is none, and 1 if the mirror cannot know. A member that starts does not take a
                 mirror's word for where the chain ends if the mirror has only caught up to there.
               schema: {type: string, pattern: "^[0-9]+$"}
             Tallyglass-Decided:
               description: |
-                Takes the place of `Tallyglass-Followed` at a member. It is the newest height that the member has
-                seen decided since its start, while it could vote, or 0.
+                Comes with the same answers, and from members too. It is the newest height that the server has seen
+                decided since its start, or 0. A member must have been able to vote, and a mirror must have followed it.
               schema: {type: string, pattern: "^[0-9]+$"}
           content:
             application/json:

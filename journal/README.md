@@ -698,6 +698,11 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YG1](bugs/YG1-stale-word-lifts-the-guard.md) | An upstream's stale word let restored members fork | fixed | a tester |
 | [YG2](bugs/YG2-member-and-its-mirror-wait-for-each-other.md) | A member and a mirror that follows only it wait for each other | open | a tester |
 | [YG3](bugs/YG3-filled-folder-passes-for-an-old-mirror.md) | A mirror's folder that was filled from restored members let them fork | fixed | a tester |
+| [WD1](bugs/WD1-scenario-fails-on-a-slow-machine.md) | `draws-crashes` failed now and then | fixed in part | CI |
+| [WC1](bugs/WC1-slow-reader-loses-a-batch.md) | A slow reader of `ticket batch` lost every ticket | fixed | a tester |
+| [WO1](bugs/WO1-stale-word-counts-as-an-answer.md) | One stale word made an emptied mirror count as having answered | fixed | a tester |
+| [WO2](bugs/WO2-balancer-makes-a-rise.md) | Two restored mirrors behind one address looked like a rise | fixed | a tester |
+| [WO3](bugs/WO3-first-block-is-never-followed.md) | A mirror never followed the first block after a start | fixed in part | a tester |
 | [YD1](bugs/YD1-backlog-keeps-a-replaced-seal.md) | After a resume, a client on leases gave a backlog's rounds with the replaced certificate | fixed | a tester |
 | [YD2](bugs/YD2-steady-line-counts-as-growing.md) | A long line of reads that did not grow had reads failed | fixed | a tester |
 | [YL3](bugs/YL3-read-dials-in-a-backlog.md) | A read that was held back in a halt opened a connection in the backlog | fixed | CI |

@@ -10,6 +10,7 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | M1 | Snapshots from before the first seal outrun an empty mirror. Members that have forked, and then move on to the true chain, keep serving their false rounds. | [UP5](bugs/UP5-members-outrun-their-mirror.md) |
 | M1 | `resume` is given false numbers. | [DR7](bugs/DR7-unsafe-resume.md) |
 | M1 | A restored member's store is copied by hand beside a `genesis.json`, with no sound file `followed`. A mirror on that folder counts as having answered. | [YG3](bugs/YG3-filled-folder-passes-for-an-old-mirror.md) |
+| M1 | One address stands for a restored mirror and for one that was cut off and never restarted. An emptied mirror behind it sees a rise from 0, and counts as having answered. | [WO2](bugs/WO2-balancer-makes-a-rise.md) |
 | G3 | A mirror that returns is not heard at once. | [G3](bugs/G3-retired-keys.md) |
 | G3 | The page, a client with one mirror and an offline check can compare nothing. | [Q6](bugs/Q6-retired-keys-forge-their-past.md) |
 | FO3 | Thieves run a mirror's pin or majority, or meet a frozen member among 4, 5 or 7. | [a review](attacking-notices-and-hearings.md) |
@@ -20,6 +21,7 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | TG2 | One mirror has the new seal, but the next block is not sealed yet. | [TG2](bugs/TG2-client-keeps-a-replaced-seal.md) |
 | XL1 | A font, an indent or a table's style disguises a cell, or a plan binds no workbook. | [XL1](bugs/XL1-formats-fool-the-checker.md) |
 | KB21 | 500 clients on each core were 16.6 s late after a halt. | [R12](bugs/R12-crowd-collapses.md), and [a run](results/promises.md) |
+| UP3 | A mirror stops and members restart, within two blocks of the upgrade from `bd7d54a`. | [WO3](bugs/WO3-first-block-is-never-followed.md) |
 | KB10 | On an overloaded machine, round 1 came 4.3 to 5.6 s late among a few members too (three runs). That the load caused it is inferred. | [KB20](bugs/KB20-loose-ends-of-the-tests.md) |
 | CO3 | In a beacon that has shrunk, a member that loses its keys' disk needs the first committee's count of witnesses. | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) |
 | CO3 | Newcomers count as moved until a list names them, and `doctor` does not warn of that. | [YL1](bugs/YL1-lab-members-learn-no-address.md) |

@@ -41,7 +41,7 @@ const (
 
 	// FollowedHeader comes with the newest round that a mirror holds, and gives [Config.Followed].
 	FollowedHeader = "Tallyglass-Followed"
-	// DecidedHeader takes its place at a member, and gives [Config.Decided].
+	// DecidedHeader comes with it, and at a member too, and gives [Config.Decided].
 	DecidedHeader = "Tallyglass-Decided"
 	// FollowedUnknown is the followed height of a server that cannot say. It vouches for no block.
 	FollowedUnknown = 1
@@ -80,9 +80,10 @@ type Config struct {
 	NewsAge func() time.Duration
 	// Proved is the newest round that an upstream has proved to this mirror. It is out, whatever the clock says.
 	Proved func() uint64
-	// Decided is the newest height that this member has seen decided since its start, while it could vote, or 0.
+	// Decided is the newest height that this server has seen decided since its start, or 0. A member must have been
+	// able to vote, and a mirror must have followed it.
 	Decided func() uint64
-	// Followed is the newest height that this mirror has held on such members' word, or 0.
+	// Followed is the newest height that this mirror has ever held on its upstreams' word, or 0.
 	Followed func() uint64
 
 	// Past is for a relay, whose store lacks it.

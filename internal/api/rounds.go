@@ -32,7 +32,7 @@ func (s *server) getRound(req *request) error {
 	if err != nil {
 		return err
 	}
-	binary, caching := req.wantsBinary(), req.caching(final && s.keepsCertificate(number))+s.followedLine(req)
+	binary, caching := req.wantsBinary(), req.caching(final && s.keepsCertificate(number))+s.followedLines(req)
 	if number <= s.Store.Head().Round {
 		if !final && s.NewsAge != nil && !OnTime(s.Chain, number, s.Now()) {
 			caching += fmt.Sprintf("%s: %dms\r\n", NewsAgeHeader, s.NewsAge().Milliseconds())
@@ -58,15 +58,15 @@ func (s *server) getRound(req *request) error {
 	return nil
 }
 
-// followedLine comes with refusals too, since blocks are agreed before the first round is out.
-func (s *server) followedLine(req *request) string {
-	switch {
-	case req.query.held && s.Followed != nil:
-		return fmt.Sprintf("%s: %d\r\n", FollowedHeader, s.Followed())
-	case req.query.held && s.Decided != nil:
-		return fmt.Sprintf("%s: %d\r\n", DecidedHeader, s.Decided())
+// followedLines come with refusals too, since blocks are agreed before the first round is out.
+func (s *server) followedLines(req *request) (lines string) {
+	if req.query.held && s.Followed != nil {
+		lines = fmt.Sprintf("%s: %d\r\n", FollowedHeader, s.Followed())
 	}
-	return ""
+	if req.query.held && s.Decided != nil {
+		lines += fmt.Sprintf("%s: %d\r\n", DecidedHeader, s.Decided())
+	}
+	return lines
 }
 
 func (s *server) sendRound(req *request, number uint64, binary bool, caching string) error {
@@ -102,11 +102,11 @@ func (s *server) resolve(req *request) (number uint64, final bool, err error) {
 	}
 	if !ready() {
 		refusal := *errCatchingUp // a reader can still tell from that round how stale the beacon looks
-		refusal.More, refusal.Headers = map[string]any{"held": s.Store.Head().Round}, s.followedLine(req)
+		refusal.More, refusal.Headers = map[string]any{"held": s.Store.Head().Round}, s.followedLines(req)
 		return 0, false, &refusal
 	} else if req.query.held && s.Store.Head().Round == 0 {
 		refusal := *errNoneHeld
-		refusal.Headers = s.followedLine(req)
+		refusal.Headers = s.followedLines(req)
 		return 0, false, &refusal
 	}
 	return max(1, s.Store.Head().Round), false, nil

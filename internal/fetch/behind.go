@@ -71,7 +71,7 @@ func (f *Fetcher) copyAndWeigh(ctx context.Context, s *upstream.Server) (standin
 		return level, f.CopyNewest(ctx, s)
 	}
 	// This comes first, so that the copy is of a server that has caught up.
-	followed, failure := s.Followed(ctx, f.Chain, api.FollowedHeader)
+	followed, failure := s.Followed(ctx, f.Chain)
 	refusal, refused := errors.AsType[*upstream.Refusal](failure)
 	holdsNone := refused && refusal.NotYet
 	if err := f.CopyNewest(ctx, s); err != nil || (failure != nil && !refused) {

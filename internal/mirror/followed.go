@@ -15,11 +15,12 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
-// followed is the newest height that the mirror holds, and that its pin or over half of its upstreams have followed,
-// or have seen decided if they are members. A member forgets that at each start, and then waits for its mirrors.
-// So the blocks of members on old disks never count, whatever any clock shows.
+// followed is the newest height that the mirror holds, and that its pin or over half of its upstreams have seen
+// decided. Every server forgets that word at each start, and a member then waits for its mirrors.
+// So nothing on an old disk ever counts, whatever any clock shows.
 type followed struct {
-	height atomic.Uint64
+	height     atomic.Uint64 // for members, and kept in the folder
+	sinceStart atomic.Uint64 // this mirror's own word, for those that follow it
 
 	mu    sync.Mutex
 	words map[string]uint64 // what counts of each upstream's word, by URL
@@ -67,30 +68,46 @@ func (m *mirror) noteFollowed(u *source, word uint64) {
 			height = max(height, word)
 		}
 	}
-	if height > f.height.Load() && height <= m.store.Head().Certified {
+	if height <= f.sinceStart.Load() || height > m.store.Head().Certified {
+		return
+	} else if height > f.height.Load() {
 		m.saveFollowed(height) // first, so that no kill takes back what the mirror has said
 		f.height.Store(height)
 	}
+	f.sinceStart.Store(height)
 }
 
-// askFollowed asks an upstream what it has followed, whenever the store holds a later block than the mirror has.
-//
-// Only a rise of its word counts, and only for the block after the word before. A word that stands still may date
-// from before a restore, and one that leaps may have come to stand still while the mirror was away.
+// A witness weighs one upstream's words. One that stands still may date from before a restore, and one that leaps may
+// have come to stand still while the mirror was away. So only a rise counts, and only for one block.
+type witness struct {
+	greatest uint64 // of its words
+	next     uint64 // what a rise would count for: the block after that word, or after what was followed then
+	counted  uint64
+}
+
+func (w *witness) hear(word, followed uint64) {
+	if word == api.FollowedUnknown {
+		w.counted = max(w.counted, word)
+	} else if word > w.greatest {
+		w.counted = min(word, w.next)
+	}
+	w.greatest = max(w.greatest, word)
+	w.next = max(w.greatest, followed) + 1
+}
+
+// askFollowed asks an upstream what it has seen decided, unless the mirror has just followed its newest block.
 func (m *mirror) askFollowed(ctx context.Context, u *source) {
-	var word, counted uint64
+	var w witness
 	for ctx.Err() == nil {
 		head := m.store.Head()
-		m.noteFollowed(u, counted) // its block may have come since
+		m.noteFollowed(u, w.counted) // its block may have come since
 		var again <-chan time.Time
-		if m.followed.height.Load() < head.Certified {
-			said, err := u.Followed(ctx, m.Chain, api.FollowedHeader, api.DecidedHeader)
-			if said > word {
-				counted = word + 1
-				m.noteFollowed(u, counted)
-			}
-			if err == nil || said > 0 { // the other fetches report an upstream that fails
-				word = said
+		if m.followed.sinceStart.Load() < max(1, head.Certified) {
+			followed := m.followed.height.Load()
+			word, given := u.Decided(ctx, m.Chain)
+			if given { // the other fetches report an upstream that fails
+				w.hear(word, followed)
+				m.noteFollowed(u, w.counted)
 			}
 			if word != api.FollowedUnknown {
 				again = time.After(maxPause)

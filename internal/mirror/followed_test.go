@@ -2,6 +2,11 @@ package mirror_test
 
 import (
 	"fmt"
+	"io"
+	"log"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -26,10 +31,36 @@ func (m running) awaitFollowed(height uint64) {
 	})
 }
 
+// words counts the answers in which a server has given its word.
+type words struct{ asked atomic.Uint64 }
+
 // A voter stands in for a member, which says what it has seen decided.
 type voter struct {
 	*apitest.Server
-	followed, asked atomic.Uint64
+	words
+	followed atomic.Uint64
+}
+
+// A balancer gives each question for a word to the next of its servers.
+type balancer struct {
+	*httptest.Server
+	words
+}
+
+func watchWords(t *testing.T, servers ...string) *balancer {
+	b := new(balancer)
+	b.Server = httptest.NewServer(&httputil.ReverseProxy{
+		ErrorLog: log.New(io.Discard, "", 0),
+		Rewrite: func(r *httputil.ProxyRequest) {
+			turn := uint64(0)
+			if r.In.URL.Query().Has("held") {
+				turn = b.asked.Add(1)
+			}
+			r.SetURL(chaintest.Must(url.Parse(servers[turn%uint64(len(servers))])))
+		},
+	})
+	t.Cleanup(b.Close)
+	return b
 }
 
 func newVoter(t *testing.T, round, followed uint64) *voter {
@@ -44,11 +75,11 @@ func newVoter(t *testing.T, round, followed uint64) *voter {
 	return v
 }
 
-// awaitAsked returns once a mirror has had the voter's present word.
-func (v *voter) awaitAsked(t testing.TB) {
+// awaitAsked returns once a mirror has had the present word.
+func (w *words) awaitAsked(t testing.TB) {
 	t.Helper()
-	asked := v.asked.Load()
-	apitest.Eventually(t, "it asks again", func() bool { return v.asked.Load() >= asked+2 })
+	asked := w.asked.Load()
+	apitest.Eventually(t, "it asks again", func() bool { return w.asked.Load() >= asked+2 })
 }
 
 // decide has the voter go from one height to the next, in a mirror's sight.
@@ -60,7 +91,7 @@ func (v *voter) decide(t *testing.T, height uint64) {
 }
 
 // wantStill checks what a mirror has followed, once it has had time to ask an upstream again.
-func (m running) wantStill(height string, v *voter) {
+func (m running) wantStill(height string, v interface{ awaitAsked(testing.TB) }) {
 	m.t.Helper()
 	v.awaitAsked(m.t)
 	if got := m.followed(); got != height {
@@ -140,10 +171,11 @@ func TestAMirrorOrRelayFollowsOnAnotherMirrorsWord(t *testing.T) {
 	node.decide(t, 3)
 	first.awaitFollowed(3)
 	for i, dir := range []string{t.TempDir(), ""} {
-		c := config(dir, node.Now, first.url)
+		upstream := watchWords(t, first.url)
+		c := config(dir, node.Now, upstream.URL)
 		c.RelayBytes = 1 << 20
 		m := start(t, c)
-		m.awaitFollowed(api.FollowedUnknown)
+		upstream.awaitAsked(t)
 		node.followed.Store(uint64(4 + i))
 		m.awaitFollowed(uint64(4 + i))
 	}
@@ -154,7 +186,7 @@ func TestAWordThatStandsStillMakesNoBlockFollowed(t *testing.T) {
 	stale := newVoter(t, 16, 5)
 	m := start(t, config(t.TempDir(), stale.Now, stale.URL))
 	m.matches(16)
-	m.wantStill(fmt.Sprint(api.FollowedUnknown), stale)
+	m.wantStill("0", stale)
 
 	node := newVoter(t, 16, 0)
 	m = start(t, config(t.TempDir(), node.Now, node.URL))
@@ -166,8 +198,44 @@ func TestAWordThatStandsStillMakesNoBlockFollowed(t *testing.T) {
 	m.wantStill("4", node)
 }
 
+// Both upstreams return on old disks, which are a block apart, and take turns behind one address.
+func TestWhatMirrorsFollowedBeforeTheirStartIsNotPassedOn(t *testing.T) {
+	node := newVoter(t, 16, 0)
+	var restored []string
+	for _, height := range []string{"4", "5"} {
+		dir := t.TempDir()
+		chaintest.Must(0, durable.Save(filepath.Join(dir, "followed"), []byte(height)))
+		m := start(t, config(dir, node.Now, node.URL))
+		m.matches(16)
+		m.wantStill(height, node)
+		restored = append(restored, m.url)
+	}
+	upstream := watchWords(t, restored...)
+	m := start(t, config(t.TempDir(), node.Now, upstream.URL))
+	m.matches(16)
+	upstream.awaitAsked(t)
+	m.wantStill("0", upstream)
+}
+
+// A member's word goes from 0 straight to the first block that it sees decided.
+func TestAMirrorFollowsTheFirstBlockAfterAllHaveRestarted(t *testing.T) {
+	node, dir := newVoter(t, 8, 0), t.TempDir()
+	m := start(t, config(dir, node.Now, node.URL))
+	node.decide(t, 3)
+	m.awaitFollowed(3)
+	for height := uint64(4); height <= 5; height++ {
+		m.stop()
+		node.followed.Store(0)
+		m = start(t, config(dir, node.Now, node.URL))
+		node.awaitAsked(t)
+		node.Open(4 * (height - 1))
+		node.followed.Store(height)
+		m.awaitFollowed(height)
+	}
+}
+
 func TestOnlyThePinOrAMajorityMakesABlockFollowed(t *testing.T) {
-	a, b, c := newVoter(t, 16, 5), newVoter(t, 16, 0), newVoter(t, 16, 0)
+	a, b, c := newVoter(t, 16, 4), newVoter(t, 16, 0), newVoter(t, 16, 0)
 	settings := config(t.TempDir(), a.Now, a.URL, b.URL, c.URL)
 	settings.Pinned = c.URL
 	m := start(t, settings)
@@ -183,22 +251,21 @@ func TestOnlyThePinOrAMajorityMakesABlockFollowed(t *testing.T) {
 
 // The mirror was down with one member, which halted the beacon. The other members never stopped, so no disk is old.
 func TestAMirrorThatReturnsInAHaltFollowsTheMembersThatStayedUp(t *testing.T) {
-	if known.Bug(t, "UP3", `it has followed height "1"`) {
+	if known.Bug(t, "UP3", `it has followed height "0", and not 5`) {
 		return
 	}
 	a, b, restarted := newVoter(t, 16, 5), newVoter(t, 16, 5), newVoter(t, 16, 0)
 	m := start(t, config(t.TempDir(), a.Now, a.URL, b.URL, restarted.URL))
 	m.matches(16)
-	apitest.Eventually(t, "it has asked", func() bool { return m.followed() != "0" })
-	if height := m.followed(); height != "5" {
-		t.Errorf("it has followed height %q", height)
-	}
+	b.awaitAsked(t)
+	m.wantStill("5", a)
 }
 
 func TestABlockThatAMirrorLacksIsNotFollowed(t *testing.T) {
 	node := newVoter(t, 16, 0)
 	m := start(t, config(t.TempDir(), node.Now, node.URL))
 	m.matches(16)
+	node.awaitAsked(t)
 	node.decide(t, 99)
 	m.wantStill(fmt.Sprint(api.FollowedUnknown), node)
 }

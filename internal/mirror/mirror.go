@@ -281,6 +281,7 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 	}
 	if !m.retired() {
 		c.NewsAge, c.Proved, c.KeepsUp, c.Followed = m.newsAge, m.newest.Load, m.keepsUp, m.followed.height.Load
+		c.Decided = m.followed.sinceStart.Load
 	}
 	return m.Leases.serveWith(ctx, c)
 }

@@ -8,6 +8,7 @@ In one, the mirror's pin had been cut off at the time of the snapshots. In the o
 **Cause.** [ZC1](ZC1-slow-mirror-lifts-the-guard.md)'s fix took an upstream's word for what had been followed, however old that word was.
 
 **Fix.** Only a rise of the word counts, and only for the block after the word before. So a mirror that was away gains one height at most, and a first answer gives 1, which vouches for no block.
+That 1 was [WO1](WO1-stale-word-counts-as-an-answer.md). [WO2](WO2-balancer-makes-a-rise.md) and [WO3](WO3-first-block-is-never-followed.md) were also found in this rule, and have its present form.
 
 | option that lost, by reasoning | why |
 | --- | --- |
