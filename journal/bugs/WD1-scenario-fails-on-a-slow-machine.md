@@ -8,7 +8,7 @@
 | --- | --- |
 | 10 at once | 8 passed, and 2 failed after 165 s |
 | 20 at once, and for a while a compiler | 15 passed, 2 failed after 185 s, and 3 at their ends |
-| 26 at once, and a compiler and a test | 23 failed by being late, which shows only that the cores were too few |
+| 20 more, beside 6 others, a compiler and a test | all 20 failed by being late, which shows only that the cores were too few |
 | 12 at once, with the disk dead for up to 5 s before the mirrors were killed | all passed |
 
 **The early failures were the scenario's fault.** After the power cut, one mirror and one member must each show every plan alone. If that took over 3 s, a plan's round fell due meanwhile.
