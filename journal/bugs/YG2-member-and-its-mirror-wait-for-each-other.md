@@ -8,10 +8,15 @@ It showed in the guide's layout too, where the mirror also followed three others
 
 **Cause.** A member says what it has seen decided only while it can vote. The mirror waits for that word, and the member for the mirror's.
 
-| option, none of them built | what stands against it |
+**What was tried.** Three fixes were built, and none was kept. The faults were played on four real members, all on snapshots, whose listed mirrors were emptied. Without these fixes, no member voted in either fault.
+
+| attempt | what happened |
 | --- | --- |
-| Let a member that cannot vote give its word too | A restored member can see one old decision, from a peer whose snapshot is younger. An emptied mirror would then count as having answered, which is [WL1](WL1-every-listed-mirror-emptied.md). |
-| Leave the pin out when counting the majority | It mends only the guide's layout, and with two upstreams it trusts one stranger. It is left to try. |
-| Undo ZC1's fix | That bug and WL1 gave two values, which is worse than a halt. |
+| A member that cannot vote gives its word for the decisions that it sees | The test still failed, so it does not end the wait. |
+| It gives its word for every block that it has gained since its start | The test passed. But when one snapshot was 2 or 4 s older than the other three, that member gained their blocks, and its emptied mirror counted as having answered. 28 and 29 rounds got second values. |
+| The pin is left out when the majority is counted | It cannot mend a mirror with one upstream. With two, the pin and a mirror that was restored too, that one's stale word counted alone. 22 rounds got second values in one run. |
+
+A member that cannot vote gains blocks from younger snapshots just as it does from a live beacon. To tell them apart, its peers would have to say that they have voted since their own starts. That changes the wire, and was not built.
+Undoing ZC1's fix would bring back its two values, which is worse than a halt.
 
 **The way out** is to give the mirror more upstreams, or the member another mirror.

@@ -28,6 +28,8 @@ No other command fills a store. An export has another layout, and reaches a mirr
 | no disk is old; every member and one mirror are filled with `restore` from the other mirror | – | went on |
 | no disk is old; both mirrors are refilled in these ways while the beacon runs, and all members restart 8 s later | – | went on |
 
+The scenarios `restore` and `draws-wipes` passed, once each.
+
 **Cost.** WL1's halt now covers such mirrors too, until they see a block agreed. `restore` leaves the small file in a member's folder, where nothing reads it.
 
 **What is left.** Blocks that are copied in by hand beside a `genesis.json` still pass for an older mirror's, as do those of a mirror whose `followed` is damaged.
