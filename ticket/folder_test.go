@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallyglass.example/tallyglass/client"
@@ -21,7 +22,6 @@ import (
 
 func TestTheStampDecidesAmongCopiesOfABatch(t *testing.T) {
 	t.Parallel()
-	c, _, _ := live(t, 1)
 	// A file is given by the draws that it has, with x for a damaged one and _ for one that has lost its line's end.
 	for name, test := range map[string]struct {
 		registered            int
@@ -38,78 +38,85 @@ func TestTheStampDecidesAmongCopiesOfABatch(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := &folder{dir: t.TempDir(), organiser: draw.NewOrganiser()}
-			b, whole := f.organiser.NewBatch(c.Chain(), time.Now()), new(bytes.Buffer)
-			for range 5 {
-				must(b.Add(dice, nil, time.Unix(time.Now().Unix()-5, 0)))
-			}
-			must(b.Save(whole, 0))
-			if test.registered > 0 {
-				must(c.Register(t.Context(), must(b.First(test.registered).Cut())))
-			}
-			lines, files := slices.Collect(strings.Lines(whole.String())), map[string]string{}
-			for dir, draws := range map[string]string{waitingDir: test.waiting, retiredDir: test.done} {
-				must(0, os.Mkdir(filepath.Join(f.dir, dir), 0o700))
-				text := lines[0]
-				for i, kind := range draws {
-					damage := map[rune][]string{'x': {"20", "21"}, '_': {"\n", "_"}}[kind]
-					text += strings.NewReplacer(damage...).Replace(lines[1+i])
-					files[dir] = text
-					must(0, os.WriteFile(f.pathOf(dir, b.ID()), []byte(text), 0o600))
+			synctest.Test(t, func(t *testing.T) {
+				c, _, _ := live(t, 1)
+				f := &folder{dir: t.TempDir(), organiser: draw.NewOrganiser()}
+				b, whole := f.organiser.NewBatch(c.Chain(), time.Now()), new(bytes.Buffer)
+				for range 5 {
+					must(b.Add(dice, nil, time.Unix(time.Now().Unix()-5, 0)))
 				}
-			}
-			for range 2 {
-				office := must(Open(t.Context(), c, f.organiser, f.dir))
-				for i := range b.Len() {
-					code, want := b.Ticket(i).Code, strings.ContainsRune(test.proved, rune('0'+i))
-					_, noPath := office.Prove(t.Context(), code)
-					_, noResult := office.Result(t.Context(), code, nil)
-					if (noPath == nil) != want || (noResult == nil) != want || (i < 4 && noResult == ErrNotOurs) {
-						t.Errorf("draw %d: %v, and %v", i, noPath, noResult)
+				must(b.Save(whole, 0))
+				if test.registered > 0 {
+					must(c.Register(t.Context(), must(b.First(test.registered).Cut())))
+				}
+				lines, files := slices.Collect(strings.Lines(whole.String())), map[string]string{}
+				for dir, draws := range map[string]string{waitingDir: test.waiting, retiredDir: test.done} {
+					must(0, os.Mkdir(filepath.Join(f.dir, dir), 0o700))
+					text := lines[0]
+					for i, kind := range draws {
+						damage := map[rune][]string{'x': {"20", "21"}, '_': {"\n", "_"}}[kind]
+						text += strings.NewReplacer(damage...).Replace(lines[1+i])
+						files[dir] = text
+						must(0, os.WriteFile(f.pathOf(dir, b.ID()), []byte(text), 0o600))
 					}
 				}
-				must(0, office.Close())
-			}
-			for dir, text := range files {
-				here, _ := os.ReadFile(f.pathOf(dir, b.ID()))
-				retired, _ := os.ReadFile(f.pathOf(retiredDir, b.ID()))
-				if string(here) != text && !bytes.HasPrefix(retired, []byte(text)) {
-					t.Errorf("the copy in %s is lost", dir)
+				for range 2 {
+					office := must(Open(t.Context(), c, f.organiser, f.dir))
+					for i := range b.Len() {
+						code, want := b.Ticket(i).Code, strings.ContainsRune(test.proved, rune('0'+i))
+						_, noPath := office.Prove(t.Context(), code)
+						_, noResult := office.Result(t.Context(), code, nil)
+						if (noPath == nil) != want || (noResult == nil) != want || (i < 4 && noResult == ErrNotOurs) {
+							t.Errorf("draw %d: %v, and %v", i, noPath, noResult)
+						}
+					}
+					must(0, office.Close())
 				}
-			}
+				for dir, text := range files {
+					here, _ := os.ReadFile(f.pathOf(dir, b.ID()))
+					retired, _ := os.ReadFile(f.pathOf(retiredDir, b.ID()))
+					if string(here) != text && !bytes.HasPrefix(retired, []byte(text)) {
+						t.Errorf("the copy in %s is lost", dir)
+					}
+				}
+			})
 		})
 	}
 }
 
 func TestAnOldCopyOverARunningOfficesFileLosesNothing(t *testing.T) {
 	t.Parallel()
-	c, link, _ := live(t, 1)
-	link.losing.Store(true)
-	organiser, dir := draw.NewOrganiser(), t.TempDir()
-	office := must(Open(t.Context(), c, organiser, dir))
-	code := must(office.Submit(dice, nil)).Code
-	must(0, os.Truncate(office.folder.pathOf(waitingDir, code.ID()), 100))
-	link.losing.Store(false)
-	must(office.Result(t.Context(), code, nil))
-	must(0, office.Close())
-	office = must(Open(t.Context(), c, organiser, dir))
-	defer office.Close()
-	if _, err := office.Result(t.Context(), code, nil); err != nil {
-		t.Error(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c, link, _ := live(t, 1)
+		link.losing.Store(true)
+		organiser, dir := draw.NewOrganiser(), t.TempDir()
+		office := must(Open(t.Context(), c, organiser, dir))
+		code := must(office.Submit(dice, nil)).Code
+		must(0, os.Truncate(office.folder.pathOf(waitingDir, code.ID()), 100))
+		link.losing.Store(false)
+		must(office.Result(t.Context(), code, nil))
+		must(0, office.Close())
+		office = must(Open(t.Context(), c, organiser, dir))
+		defer office.Close()
+		if _, err := office.Result(t.Context(), code, nil); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestAFolderDoesNotOpenWithAnotherKey(t *testing.T) {
 	t.Parallel()
-	c, link, _ := live(t, 1)
-	link.losing.Store(true)
-	dir := t.TempDir()
-	office := must(Open(t.Context(), c, draw.NewOrganiser(), dir))
-	must(office.Submit(dice, nil))
-	must(0, office.Close())
-	if _, err := Open(t.Context(), c, draw.NewOrganiser(), dir); !errors.Is(err, draw.ErrOtherKey) {
-		t.Error(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c, link, _ := live(t, 1)
+		link.losing.Store(true)
+		dir := t.TempDir()
+		office := must(Open(t.Context(), c, draw.NewOrganiser(), dir))
+		must(office.Submit(dice, nil))
+		must(0, office.Close())
+		if _, err := Open(t.Context(), c, draw.NewOrganiser(), dir); !errors.Is(err, draw.ErrOtherKey) {
+			t.Error(err)
+		}
+	})
 }
 
 // The first release with offices wrote these folders and receipts. Each has a batch that waits, and one that is done.

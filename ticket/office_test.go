@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -32,6 +32,7 @@ var dice = draw.Rules{Method: draw.Integers, Count: 20, Range: &draw.Range{Min: 
 
 // A link counts a client's look-ups, and can lose its claims.
 type link struct {
+	*apitest.Wires
 	lookUps atomic.Int64
 	losing  atomic.Bool
 	claims  sync.Map
@@ -46,7 +47,7 @@ func (l *link) RoundTrip(r *http.Request) (*http.Response, error) {
 			return nil, errors.New("lost")
 		}
 	}
-	return http.DefaultTransport.RoundTrip(r)
+	return l.Wires.RoundTrip(r)
 }
 
 func (l *link) sent() (claims int) {
@@ -56,117 +57,124 @@ func (l *link) sent() (claims int) {
 	return claims
 }
 
-// live serves a chain with blocks of half a second.
+// live serves a chain with blocks of half a second, in a synctest bubble.
 func live(t *testing.T, seed uint64) (*client.Client, *link, string) {
 	network := chaintest.New(seed, 4, spec.Params{StartMS: time.Now().UnixMilli(), PeriodMS: 250,
 		RoundsPerEpoch: 2, EpochsPerBlock: 1, LookaheadMS: 1000})
-	url, stop := apitest.Live(network, 1000)
-	t.Cleanup(stop)
-	l := new(link)
+	l := &link{Wires: apitest.NewWires(t)}
+	url := l.Live(network, 1000)
 	return must(client.New(network.Reader(), []string{url}, client.WithHTTPClient(&http.Client{Transport: l}))), l, url
 }
 
 func TestTicketsShareClaimsAndLookUps(t *testing.T) {
 	t.Parallel()
-	c, link, _ := live(t, 1)
-	office := must(Open(t.Context(), c, draw.NewOrganiser(), t.TempDir()))
-	defer office.Close()
-	player, results := NewChecker(c), new(sync.Map)
-	const count = 500
-	var wg sync.WaitGroup
-	for range count {
-		wg.Go(func() {
-			ticket := must(office.Submit(dice, nil))
-			receipt := must(draw.ParseTicket(must(office.Result(t.Context(), ticket.Code, nil)).JSON()))
-			a := must(player.Find(t.Context(), draw.Query{Code: ticket.Code, Ticket: receipt}))
-			if _, seen := results.Swap(fmt.Sprint(a.Result), true); seen || a.Status != draw.Drawn {
-				t.Errorf("%+v", a)
-			}
-		})
-	}
-	wg.Wait()
-	if link.sent() > count/10 || link.lookUps.Load() > count/2 {
-		t.Errorf("%d claims and %d look-ups", link.sent(), link.lookUps.Load())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c, link, _ := live(t, 1)
+		office := must(Open(t.Context(), c, draw.NewOrganiser(), t.TempDir()))
+		defer office.Close()
+		player, results := NewChecker(c), new(sync.Map)
+		const count = 500
+		var wg sync.WaitGroup
+		for range count {
+			wg.Go(func() {
+				ticket := must(office.Submit(dice, nil))
+				receipt := must(draw.ParseTicket(must(office.Result(t.Context(), ticket.Code, nil)).JSON()))
+				a := must(player.Find(t.Context(), draw.Query{Code: ticket.Code, Ticket: receipt}))
+				if _, seen := results.Swap(fmt.Sprint(a.Result), true); seen || a.Status != draw.Drawn {
+					t.Errorf("%+v", a)
+				}
+			})
+		}
+		wg.Wait()
+		if link.sent() > count/10 || link.lookUps.Load() > count/2 {
+			t.Errorf("%d claims and %d look-ups", link.sent(), link.lookUps.Load())
+		}
+	})
 }
 
 func TestTicketsOutlastLostClaimsAndARestart(t *testing.T) {
 	t.Parallel()
-	c, link, _ := live(t, 1)
-	organiser, dir := draw.NewOrganiser(), t.TempDir()
-	link.losing.Store(true)
-	office := must(Open(t.Context(), c, organiser, dir))
-	if _, err := Open(t.Context(), c, organiser, dir); err == nil {
-		t.Fatal("two offices share a folder")
-	}
-	var tickets []*draw.Ticket
-	for blocks := 0; blocks < 4; {
-		tickets = append(tickets, must(office.SubmitFor(dice, nil, time.Unix(time.Now().Unix()+3, 0))))
-		must(c.Wait(t.Context(), c.RoundAt(time.Now())+2))
-		if link.sent() >= mostUnstamped {
-			blocks++
+	synctest.Test(t, func(t *testing.T) {
+		c, link, _ := live(t, 1)
+		organiser, dir := draw.NewOrganiser(), t.TempDir()
+		link.losing.Store(true)
+		office := must(Open(t.Context(), c, organiser, dir))
+		if _, err := Open(t.Context(), c, organiser, dir); err == nil {
+			t.Fatal("two offices share a folder")
 		}
-	}
-	if link.sent() != mostUnstamped {
-		t.Errorf("%d claims wait for a block", link.sent())
-	}
-	must(0, office.Close())
-	if _, err := office.Submit(dice, nil); err != ErrClosed {
-		t.Errorf("a closed office: %v", err)
-	}
-	for _, path := range must(filepath.Glob(filepath.Join(dir, waitingDir, "*"))) {
-		must(0, os.WriteFile(path, append(must(os.ReadFile(path)), `{"closes":18`...), 0o600))
-	}
-
-	link.losing.Store(false)
-	var receipts [2][]*draw.Ticket
-	for run := range receipts {
-		office = must(Open(t.Context(), c, organiser, dir))
-		for _, ticket := range tickets {
-			receipts[run] = append(receipts[run], must(office.Result(t.Context(), ticket.Code, nil)))
+		var tickets []*draw.Ticket
+		for blocks := 0; blocks < 4; {
+			tickets = append(tickets, must(office.SubmitFor(dice, nil, time.Unix(time.Now().Unix()+3, 0))))
+			must(c.Wait(t.Context(), c.RoundAt(time.Now())+2))
+			if link.sent() >= mostUnstamped {
+				blocks++
+			}
 		}
-		stranger := organiser.NewBatch(c.Chain(), time.Now())
-		must(stranger.Add(dice, nil, tickets[0].Code.Closes()))
-		if _, err := office.Result(t.Context(), stranger.Ticket(0).Code, nil); err != ErrNotOurs {
-			t.Errorf("another office's ticket: %v", err)
+		if link.sent() != mostUnstamped {
+			t.Errorf("%d claims wait for a block", link.sent())
 		}
 		must(0, office.Close())
-	}
-	if !reflect.DeepEqual(receipts[0], receipts[1]) || link.sent() != mostUnstamped+1 {
-		t.Errorf("a restart changed a result or a claim, of which there are %d", link.sent())
-	}
+		if _, err := office.Submit(dice, nil); err != ErrClosed {
+			t.Errorf("a closed office: %v", err)
+		}
+		for _, path := range must(filepath.Glob(filepath.Join(dir, waitingDir, "*"))) {
+			must(0, os.WriteFile(path, append(must(os.ReadFile(path)), `{"closes":18`...), 0o600))
+		}
+
+		link.losing.Store(false)
+		var receipts [2][]*draw.Ticket
+		for run := range receipts {
+			office = must(Open(t.Context(), c, organiser, dir))
+			for _, ticket := range tickets {
+				receipts[run] = append(receipts[run], must(office.Result(t.Context(), ticket.Code, nil)))
+			}
+			stranger := organiser.NewBatch(c.Chain(), time.Now())
+			must(stranger.Add(dice, nil, tickets[0].Code.Closes()))
+			if _, err := office.Result(t.Context(), stranger.Ticket(0).Code, nil); err != ErrNotOurs {
+				t.Errorf("another office's ticket: %v", err)
+			}
+			must(0, office.Close())
+		}
+		if !reflect.DeepEqual(receipts[0], receipts[1]) || link.sent() != mostUnstamped+1 {
+			t.Errorf("a restart changed a result or a claim, of which there are %d", link.sent())
+		}
+	})
 }
 
 func TestNoTicketLeavesUnsaved(t *testing.T) {
 	t.Parallel()
-	c, _, _ := live(t, 1)
-	dir := t.TempDir()
-	office := must(Open(t.Context(), c, draw.NewOrganiser(), dir))
-	defer office.Close()
-	must(0, os.Remove(filepath.Join(dir, waitingDir)))
-	if _, err := office.Submit(dice, nil); err == nil {
-		t.Error("a ticket left with no file")
-	}
-	must(0, os.Mkdir(filepath.Join(dir, waitingDir), 0o700))
-	must(office.Prove(t.Context(), must(office.Submit(dice, nil)).Code))
+	synctest.Test(t, func(t *testing.T) {
+		c, _, _ := live(t, 1)
+		dir := t.TempDir()
+		office := must(Open(t.Context(), c, draw.NewOrganiser(), dir))
+		defer office.Close()
+		must(0, os.Remove(filepath.Join(dir, waitingDir)))
+		if _, err := office.Submit(dice, nil); err == nil {
+			t.Error("a ticket left with no file")
+		}
+		must(0, os.Mkdir(filepath.Join(dir, waitingDir), 0o700))
+		must(office.Prove(t.Context(), must(office.Submit(dice, nil)).Code))
+	})
 }
 
 func TestABuyerTakesASeriesOnlyOnceItIsRegistered(t *testing.T) {
 	t.Parallel()
-	c, _, _ := live(t, 1)
-	other, _, _ := live(t, 2)
-	organiser, buyer := draw.NewOrganiser(), NewChecker(c)
-	terms := draw.SeriesTerms{Rules: dice, First: time.Now().Add(time.Hour).Truncate(time.Second), Every: time.Minute, Parts: 9}
-	ticket := must(organiser.Series(c.Chain(), terms, time.Now()))
-	must(c.Wait(t.Context(), 1))
-	if err := buyer.Accept(t.Context(), ticket); !errors.Is(err, beacon.ErrInvalid) {
-		t.Errorf("before it is registered: %v", err)
-	}
-	must(c.Register(t.Context(), must(organiser.SignSeries(ticket))))
-	must(0, buyer.Accept(t.Context(), ticket))
-	if _, err := NewChecker(other).Find(t.Context(), draw.Query{Code: ticket.Code}); !errors.Is(err, beacon.ErrWrongChain) {
-		t.Errorf("on another chain: %v", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c, _, _ := live(t, 1)
+		other, _, _ := live(t, 2)
+		organiser, buyer := draw.NewOrganiser(), NewChecker(c)
+		terms := draw.SeriesTerms{Rules: dice, First: time.Now().Add(time.Hour).Truncate(time.Second), Every: time.Minute, Parts: 9}
+		ticket := must(organiser.Series(c.Chain(), terms, time.Now()))
+		must(c.Wait(t.Context(), 1))
+		if err := buyer.Accept(t.Context(), ticket); !errors.Is(err, beacon.ErrInvalid) {
+			t.Errorf("before it is registered: %v", err)
+		}
+		must(c.Register(t.Context(), must(organiser.SignSeries(ticket))))
+		must(0, buyer.Accept(t.Context(), ticket))
+		if _, err := NewChecker(other).Find(t.Context(), draw.Query{Code: ticket.Code}); !errors.Is(err, beacon.ErrWrongChain) {
+			t.Errorf("on another chain: %v", err)
+		}
+	})
 }
 
 func TestABatchIsCutJustBeforeItsBlockIsBegun(t *testing.T) {
@@ -204,27 +212,26 @@ func TestOneCallerWhoLeavesEndsNoOthersWait(t *testing.T) {
 
 func TestARunningOfficeLearnsANewLookahead(t *testing.T) {
 	t.Parallel()
-	network := chaintest.New(1, 4, spec.Params{StartMS: time.Now().Add(-10 * time.Minute).UnixMilli(), PeriodMS: 60_000,
-		RoundsPerEpoch: 1, EpochsPerBlock: 1, LookaheadMS: 240_000})
-	motion := network.Move(nil, nil)
-	motion.LookaheadMS = 600_000
-	network.Change(5, spec.Changes{Motion: network.Approve(motion)})
-	before, stop := apitest.Live(network, 1)
-	defer stop()
-	after, stop := apitest.Live(network, 100)
-	defer stop()
-	var mirror atomic.Pointer[url.URL]
-	mirror.Store(must(url.Parse(before)))
-	route := func(r *httputil.ProxyRequest) { r.SetURL(mirror.Load()) }
-	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: route})
-	defer front.Close()
-	c := must(client.Dial(t.Context(), beacon.Hash(network.Hash()), []string{front.URL}))
-	office := must(Open(t.Context(), c, draw.NewOrganiser(), t.TempDir()))
-	defer office.Close()
-	old := c.Chain().Lookahead()
-	mirror.Store(must(url.Parse(after)))
-	office.askForPulse()
-	if now := c.Chain().Lookahead(); old != 4*time.Minute || now != 10*time.Minute {
-		t.Errorf("the lookahead went from %v to %v", old, now)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		network := chaintest.New(1, 4, spec.Params{StartMS: time.Now().Add(-10 * time.Minute).UnixMilli(), PeriodMS: 60_000,
+			RoundsPerEpoch: 1, EpochsPerBlock: 1, LookaheadMS: 240_000})
+		motion := network.Move(nil, nil)
+		motion.LookaheadMS = 600_000
+		network.Change(5, spec.Changes{Motion: network.Approve(motion)})
+		wires := apitest.NewWires(t)
+		before, after := wires.Live(network, 1), wires.Live(network, 100)
+		var mirror atomic.Pointer[url.URL]
+		mirror.Store(must(url.Parse(before)))
+		route := func(r *httputil.ProxyRequest) { r.SetURL(mirror.Load()) }
+		front := wires.Serve(&httputil.ReverseProxy{Rewrite: route, Transport: wires})
+		c := must(client.Dial(t.Context(), beacon.Hash(network.Hash()), []string{front}, client.WithHTTPClient(wires.Client())))
+		office := must(Open(t.Context(), c, draw.NewOrganiser(), t.TempDir()))
+		defer office.Close()
+		old := c.Chain().Lookahead()
+		mirror.Store(must(url.Parse(after)))
+		office.askForPulse()
+		if now := c.Chain().Lookahead(); old != 4*time.Minute || now != 10*time.Minute {
+			t.Errorf("the lookahead went from %v to %v", old, now)
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallyglass.example/tallyglass/client"
@@ -29,17 +30,36 @@ type caller struct {
 	testing.TB
 	*Server
 	network *chaintest.Network
+	wires   *apitest.Wires
 }
 
-func start(t testing.TB, options ...client.Option) caller {
-	network := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli() - 2000, PeriodMS: 500,
+// start needs a synctest bubble.
+func start(t *testing.T) caller { return startFar(t, 0) }
+
+// startFar delays every request to the mirror.
+func startFar(t *testing.T, delay time.Duration) caller {
+	network, wires := newNetwork(), apitest.NewWires(t)
+	link := client.WithHTTPClient(&http.Client{Transport: slowLink{wires, delay}})
+	return caller{t, newServer(t, network, wires.Live(network, 1000), link), network, wires}
+}
+
+func newNetwork() *chaintest.Network {
+	return chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli() - 2000, PeriodMS: 500,
 		RoundsPerEpoch: 2, EpochsPerBlock: 1, LookaheadMS: 2000})
-	url, stop := apitest.Live(network, 1000)
-	t.Cleanup(stop)
+}
+
+func newServer(t testing.TB, network *chaintest.Network, url string, options ...client.Option) *Server {
 	c, organiser := must(client.New(network.Reader(), []string{url}, options...)), draw.NewOrganiser()
 	office := must(ticket.Open(t.Context(), c, organiser, t.TempDir()))
 	t.Cleanup(func() { office.Close() })
-	return caller{t, New(c, organiser, office), network}
+	return New(c, organiser, office)
+}
+
+// through returns a caller with no office, whose mirror is a handler.
+func (c caller) through(mirror http.Handler) caller {
+	via := client.WithHTTPClient(c.wires.Client())
+	c.Server = New(must(client.New(c.network.Reader(), []string{c.wires.Serve(mirror)}, via)), nil, nil)
+	return c
 }
 
 func (c caller) send(r *http.Request) (status int, answer object) {
@@ -65,187 +85,202 @@ func (c caller) want(status int, path string, request object) object {
 
 func TestGamesGiveWhatTheLibraryDoes(t *testing.T) {
 	t.Parallel()
-	c := start(t)
-	round := must(c.client.Wait(t.Context(), 2))
-	s := game.From(round)
-	for call, want := range map[[2]string][]int{
-		{"dice", ``}:                               must(s.Dice("é", 1, 6)),
-		{"dice", `,"count":30,"sides":20`}:         must(s.Dice("é", 30, 20)),
-		{"dice", `,"Count":30`}:                    must(s.Dice("é", 30, 6)),
-		{"shuffle", `,"of":52`}:                    must(s.Shuffle("é", 52)),
-		{"sample", `,"of":1000,"count":9`}:         must(s.Sample("é", 9, 1000)),
-		{"pick", `,"weights":[1e-05,2.5E-5,1E+1]`}: {must(s.Pick("é", []string{"0.00001", "0.000025", "10"}))},
-		{"pick", `,"weights":[0.1,"79.4",1,0]`}:    {must(s.Pick("é", []string{"0.1", "79.4", "1", "0"}))},
-	} {
-		_, answer := c.send(post("/game/"+call[0], "\uFEFF"+`{"round":2,"label":"\u00e9"`+call[1]+"}"))
-		if fmt.Sprint(answer["result"]) != fmt.Sprint(want) {
-			t.Errorf("%v: got %v, want %v", call, answer, want)
+	synctest.Test(t, func(t *testing.T) {
+		c := start(t)
+		round := must(c.client.Wait(t.Context(), 2))
+		s := game.From(round)
+		for call, want := range map[[2]string][]int{
+			{"dice", ``}:                               must(s.Dice("é", 1, 6)),
+			{"dice", `,"count":30,"sides":20`}:         must(s.Dice("é", 30, 20)),
+			{"dice", `,"Count":30`}:                    must(s.Dice("é", 30, 6)),
+			{"shuffle", `,"of":52`}:                    must(s.Shuffle("é", 52)),
+			{"sample", `,"of":1000,"count":9`}:         must(s.Sample("é", 9, 1000)),
+			{"pick", `,"weights":[1e-05,2.5E-5,1E+1]`}: {must(s.Pick("é", []string{"0.00001", "0.000025", "10"}))},
+			{"pick", `,"weights":[0.1,"79.4",1,0]`}:    {must(s.Pick("é", []string{"0.1", "79.4", "1", "0"}))},
+		} {
+			_, answer := c.send(post("/game/"+call[0], "\uFEFF"+`{"round":2,"label":"\u00e9"`+call[1]+"}"))
+			if fmt.Sprint(answer["result"]) != fmt.Sprint(want) {
+				t.Errorf("%v: got %v, want %v", call, answer, want)
+			}
 		}
-	}
-	deck := strings.Split("aabcdefghi", "")
-	answer := c.want(200, "/game/shuffle", object{"round": 2, "label": "deck", "cards": deck})
-	if fmt.Sprint(answer["cards"]) != fmt.Sprint(must(game.Shuffled(s, "deck", deck))) {
-		t.Error(answer)
-	}
-	if answer := c.want(200, "/round", object{"round": 2}); answer["randomness"] != round.Randomness.String() {
-		t.Error(answer)
-	}
-	called := time.Now()
-	next := uint64(c.want(200, "/next", object{"notice_ms": 60_000})["round"].(float64))
-	if game.Deadline(c.client.Chain(), next).Sub(called) < time.Minute {
-		t.Errorf("round %d may be known within the notice", next)
-	}
+		deck := strings.Split("aabcdefghi", "")
+		answer := c.want(200, "/game/shuffle", object{"round": 2, "label": "deck", "cards": deck})
+		if fmt.Sprint(answer["cards"]) != fmt.Sprint(must(game.Shuffled(s, "deck", deck))) {
+			t.Error(answer)
+		}
+		if answer := c.want(200, "/round", object{"round": 2}); answer["randomness"] != round.Randomness.String() {
+			t.Error(answer)
+		}
+		called := time.Now()
+		next := uint64(c.want(200, "/next", object{"notice_ms": 60_000})["round"].(float64))
+		if game.Deadline(c.client.Chain(), next).Sub(called) < time.Minute {
+			t.Errorf("round %d may be known within the notice", next)
+		}
+	})
 }
 
 func TestBadRequestsAreToldWhy(t *testing.T) {
 	t.Parallel()
-	c := start(t)
-	page, rebound := post("/next", "{}"), post("/next", "{}")
-	page.Header.Set("Origin", "https://site.example")
-	rebound.Host = "site.example:8081"
-	for _, test := range []struct {
-		request *http.Request
-		status  int
-		why     string
-	}{
-		{page, 403, "web pages"},
-		{rebound, 403, "web pages"},
-		{post("/dice", "{}"), 404, "/game/dice"},
-		{httptest.NewRequest("GET", "http://localhost/next", nil), 405, "POST"},
-		{post("/round", `{}`), 400, `give "round"`},
-		{post("/round", `{"round":1}{"round":2}`), 400, "more than one"},
-		{post("/round", `{"round":9007199254740991}`), 400, "no such round"},
-		{post("/round", strings.Repeat(" ", maxRequest+1)), 413, "16 MiB"},
-		{post("/game/dice", `{"round":1,"label":"a","side":20}`), 400, `"side"`},
-		{post("/game/dice", `{"round":1,"label":"a","sides":0}`), 400, "0"},
-		{post("/game/dice", `{"round":1}`), 400, "label"},
-		{post("/game/dice", `{"round":1,"label":"Ann \ud83d"}`), 400, "surrogate"},
-		{post("/game/dice", `{"round":1,"label":"a","label":"b"}`), 400, "duplicate"},
-		{post("/game/dice", `{"round":1,"label":"a","Label":"b"}`), 400, "duplicate"},
-		{post("/game/dice", `{"round":1,"label":"a"}}`), 400, "more than one"},
-		{post("/game/dice", "{\"round\":1,\"label\":\"\xe9\"}"), 400, "UTF-8"},
-		{post("/game/dice", `{"round":1,"label":"a","secret":"`+strings.Repeat("1", 64)+`"}`), 400, "alone"},
-		{post("/game/shuffle", `{"round":1,"label":"a","of":2,"cards":["a"]}`), 400, "either"},
-		{post("/game/shuffle", `{"round":1,"label":"a","cards":["a",null]}`), 400, "null"},
-		{post("/lock", `{"round":900,"label":"a"}`), 400, `"contents"`},
-		{post("/match/commit", `{"name":"a","terms":"b"}`), 400, "key"},
-		{post("/ticket/submit", `{"method":"winners","count":1,"names":["a"],"weights":[1,2]}`), 400, "2 weights"},
-	} {
-		status, answer := c.send(test.request)
-		if status != test.status || !strings.Contains(fmt.Sprint(answer["detail"]), test.why) {
-			t.Errorf("%s: %d %v, want %d and %q", test.request.URL.Path, status, answer, test.status, test.why)
+	synctest.Test(t, func(t *testing.T) {
+		c := start(t)
+		page, rebound := post("/next", "{}"), post("/next", "{}")
+		page.Header.Set("Origin", "https://site.example")
+		rebound.Host = "site.example:8081"
+		for _, test := range []struct {
+			request *http.Request
+			status  int
+			why     string
+		}{
+			{page, 403, "web pages"},
+			{rebound, 403, "web pages"},
+			{post("/dice", "{}"), 404, "/game/dice"},
+			{httptest.NewRequest("GET", "http://localhost/next", nil), 405, "POST"},
+			{post("/round", `{}`), 400, `give "round"`},
+			{post("/round", `{"round":1}{"round":2}`), 400, "more than one"},
+			{post("/round", `{"round":9007199254740991}`), 400, "no such round"},
+			{post("/round", strings.Repeat(" ", maxRequest+1)), 413, "16 MiB"},
+			{post("/game/dice", `{"round":1,"label":"a","side":20}`), 400, `"side"`},
+			{post("/game/dice", `{"round":1,"label":"a","sides":0}`), 400, "0"},
+			{post("/game/dice", `{"round":1}`), 400, "label"},
+			{post("/game/dice", `{"round":1,"label":"Ann \ud83d"}`), 400, "surrogate"},
+			{post("/game/dice", `{"round":1,"label":"a","label":"b"}`), 400, "duplicate"},
+			{post("/game/dice", `{"round":1,"label":"a","Label":"b"}`), 400, "duplicate"},
+			{post("/game/dice", `{"round":1,"label":"a"}}`), 400, "more than one"},
+			{post("/game/dice", "{\"round\":1,\"label\":\"\xe9\"}"), 400, "UTF-8"},
+			{post("/game/dice", `{"round":1,"label":"a","secret":"`+strings.Repeat("1", 64)+`"}`), 400, "alone"},
+			{post("/game/shuffle", `{"round":1,"label":"a","of":2,"cards":["a"]}`), 400, "either"},
+			{post("/game/shuffle", `{"round":1,"label":"a","cards":["a",null]}`), 400, "null"},
+			{post("/lock", `{"round":900,"label":"a"}`), 400, `"contents"`},
+			{post("/match/commit", `{"name":"a","terms":"b"}`), 400, "key"},
+			{post("/ticket/submit", `{"method":"winners","count":1,"names":["a"],"weights":[1,2]}`), 400, "2 weights"},
+		} {
+			status, answer := c.send(test.request)
+			if status != test.status || !strings.Contains(fmt.Sprint(answer["detail"]), test.why) {
+				t.Errorf("%s: %d %v, want %d and %q", test.request.URL.Path, status, answer, test.status, test.why)
+			}
 		}
-	}
-	caller{TB: t, Server: New(c.client, nil, nil)}.want(400, "/ticket/submit", object{})
-	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
-		if l, err := Listen(address); err == nil {
-			l.Close()
-			t.Errorf("it listens at %s", address)
+		caller{TB: t, Server: New(c.client, nil, nil)}.want(400, "/ticket/submit", object{})
+		for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
+			if l, err := Listen(address); err == nil {
+				l.Close()
+				t.Errorf("it listens at %s", address)
+			}
 		}
-	}
+	})
 }
 
-type slowLink struct{}
+type slowLink struct {
+	http.RoundTripper
+	delay time.Duration
+}
 
-func (slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
-	time.Sleep(700 * time.Millisecond)
-	return http.DefaultTransport.RoundTrip(r)
+func (l slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(l.delay)
+	return l.RoundTripper.RoundTrip(r)
 }
 
 func TestTheNoticeCountsFromTheMirrorsAnswer(t *testing.T) {
 	t.Parallel()
-	c := start(t, client.WithHTTPClient(&http.Client{Transport: slowLink{}}))
-	called := time.Now()
-	next := uint64(c.want(200, "/next", object{"notice_ms": 1000})["round"].(float64))
-	if left := game.Deadline(c.client.Chain(), next).Sub(called); left < 1700*time.Millisecond {
-		t.Errorf("round %d is secret for only %v from the call", next, left)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startFar(t, 700*time.Millisecond)
+		called := time.Now()
+		next := uint64(c.want(200, "/next", object{"notice_ms": 1000})["round"].(float64))
+		if left := game.Deadline(c.client.Chain(), next).Sub(called); left < 1700*time.Millisecond {
+			t.Errorf("round %d is secret for only %v from the call", next, left)
+		}
+	})
 }
 
 func TestAMirrorsLieIsNoVerdictOnTheCall(t *testing.T) {
 	t.Parallel()
-	forger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("{}")) }))
-	defer forger.Close()
-	chain := start(t).client.Chain()
-	caller{TB: t, Server: New(must(client.New(chain, []string{forger.URL})), nil, nil)}.want(503, "/next", object{})
+	synctest.Test(t, func(t *testing.T) {
+		forger := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("{}")) })
+		start(t).through(forger).want(503, "/next", object{})
+	})
 }
 
 func TestAMatchIsDealtAndChecked(t *testing.T) {
 	t.Parallel()
-	c, key := start(t), strings.Repeat("7", 64)
-	terms := object{"key": key, "name": "hand <1>", "terms": "five cards"}
-	made, other := c.want(200, "/match/commit", terms), c.want(200, "/match/commit", terms)
-	offer := object{"server": made["server"], "name": "hand <1>", "terms": "five cards", "commitment": made["commitment"]}
-	accepted := c.want(200, "/match/accept", offer)
-	c.want(200, "/match/compare", object{"accepted": accepted, "commitment": made["commitment"]})
-	c.want(422, "/match/compare", object{"accepted": accepted, "commitment": other["commitment"]})
+	synctest.Test(t, func(t *testing.T) {
+		c, key := start(t), strings.Repeat("7", 64)
+		terms := object{"key": key, "name": "hand <1>", "terms": "five cards"}
+		made, other := c.want(200, "/match/commit", terms), c.want(200, "/match/commit", terms)
+		offer := object{"server": made["server"], "name": "hand <1>", "terms": "five cards", "commitment": made["commitment"]}
+		accepted := c.want(200, "/match/accept", offer)
+		c.want(200, "/match/compare", object{"accepted": accepted, "commitment": made["commitment"]})
+		c.want(422, "/match/compare", object{"accepted": accepted, "commitment": other["commitment"]})
 
-	dealt := c.want(200, "/game/shuffle",
-		object{"commitment": made["commitment"], "key": key, "secret": made["secret"], "label": "deck", "of": 52})
-	checked := c.want(200, "/game/shuffle", object{"accepted": accepted, "secret": made["secret"], "label": "deck", "of": 52})
-	public := c.want(200, "/game/shuffle", object{"round": dealt["round"], "label": "deck", "of": 52})
-	if fmt.Sprint(dealt) != fmt.Sprint(checked) || fmt.Sprint(dealt["result"]) == fmt.Sprint(public["result"]) {
-		t.Errorf("dealt %v, checked %v, public %v", dealt, checked, public)
-	}
-	c.want(422, "/game/shuffle", object{"accepted": accepted, "secret": other["secret"], "label": "deck", "of": 52})
-	c.want(422, "/match/accept", offer) // its round is out by now
+		dealt := c.want(200, "/game/shuffle",
+			object{"commitment": made["commitment"], "key": key, "secret": made["secret"], "label": "deck", "of": 52})
+		checked := c.want(200, "/game/shuffle", object{"accepted": accepted, "secret": made["secret"], "label": "deck", "of": 52})
+		public := c.want(200, "/game/shuffle", object{"round": dealt["round"], "label": "deck", "of": 52})
+		if fmt.Sprint(dealt) != fmt.Sprint(checked) || fmt.Sprint(dealt["result"]) == fmt.Sprint(public["result"]) {
+			t.Errorf("dealt %v, checked %v, public %v", dealt, checked, public)
+		}
+		c.want(422, "/game/shuffle", object{"accepted": accepted, "secret": other["secret"], "label": "deck", "of": 52})
+		c.want(422, "/match/accept", offer) // its round is out by now
+	})
 }
 
 func TestABidOpensOnlyWithItsLabel(t *testing.T) {
 	t.Parallel()
-	c := start(t)
-	// The live server seals nothing ahead, so the bidder has a mirror that does.
-	ahead, n := http.NewServeMux(), c.network
-	ahead.HandleFunc("/chains/{chain}/v1/epochs/{epoch}/seal", func(w http.ResponseWriter, r *http.Request) {
-		w.Write(n.Seal(n.HeightOf(must(strconv.ParseUint(r.PathValue("epoch"), 10, 64)))).JSON())
+	synctest.Test(t, func(t *testing.T) {
+		c := start(t)
+		// The live server seals nothing ahead, so the bidder has a mirror that does.
+		ahead, n := http.NewServeMux(), c.network
+		ahead.HandleFunc("/chains/{chain}/v1/epochs/{epoch}/seal", func(w http.ResponseWriter, r *http.Request) {
+			w.Write(n.Seal(n.HeightOf(must(strconv.ParseUint(r.PathValue("epoch"), 10, 64)))).JSON())
+		})
+		ahead.HandleFunc("/chains/{chain}/v1/rounds/latest", func(w http.ResponseWriter, _ *http.Request) {
+			w.Write(n.Open(n.RoundAt(time.Now())).JSON())
+		})
+		ahead.HandleFunc("/chains/{chain}/v1/lineage", func(w http.ResponseWriter, _ *http.Request) { w.Write(n.Reader().Lineage()) })
+		bidder := c.through(ahead)
+		round := c.want(200, "/next", object{"notice_ms": 8000})["round"]
+		locked := bidder.want(200, "/lock", object{"round": round, "label": "ann", "contents": "MjUw"})["locked"]
+		if answer := c.want(200, "/unlock", object{"round": round, "label": "ann", "locked": locked}); answer["contents"] != "MjUw" {
+			t.Error(answer)
+		}
+		c.want(422, "/unlock", object{"round": round, "label": "bob", "locked": locked})
+		c.want(422, "/lock", object{"round": round, "label": "ann", "contents": "MjUw"})
 	})
-	ahead.HandleFunc("/chains/{chain}/v1/rounds/latest", func(w http.ResponseWriter, _ *http.Request) {
-		w.Write(n.Open(n.RoundAt(time.Now())).JSON())
-	})
-	ahead.HandleFunc("/chains/{chain}/v1/lineage", func(w http.ResponseWriter, _ *http.Request) { w.Write(n.Reader().Lineage()) })
-	mirror := httptest.NewServer(ahead)
-	defer mirror.Close()
-	bidder := caller{TB: t, Server: New(must(client.New(n.Reader(), []string{mirror.URL})), nil, nil)}
-	round := c.want(200, "/next", object{"notice_ms": 8000})["round"]
-	locked := bidder.want(200, "/lock", object{"round": round, "label": "ann", "contents": "MjUw"})["locked"]
-	if answer := c.want(200, "/unlock", object{"round": round, "label": "ann", "locked": locked}); answer["contents"] != "MjUw" {
-		t.Error(answer)
-	}
-	c.want(422, "/unlock", object{"round": round, "label": "bob", "locked": locked})
-	c.want(422, "/lock", object{"round": round, "label": "ann", "contents": "MjUw"})
 }
 
 func TestATicketIsSoldDrawnAndChecked(t *testing.T) {
 	t.Parallel()
-	c, names := start(t), []string{"gold", "tin"}
-	sold := c.want(200, "/ticket/submit", object{"title": "chest", "method": "winners", "count": 1, "names": names})
-	c.want(200, "/ticket/accept", object{"ticket": sold, "names": names})
-	c.want(422, "/ticket/accept", object{"ticket": sold, "names": []string{"gold", "silver"}})
-	code := sold["ticket"]
-	c.want(200, "/ticket/prove", object{"code": code})
-	receipt := c.want(200, "/ticket/result", object{"code": code, "names": names})
-	found := c.want(200, "/ticket/find", object{"code": code, "receipt": receipt, "names": names})
-	if found["status"] != "drawn" || fmt.Sprint(found["result"]) != fmt.Sprint(receipt["result"]) {
-		t.Errorf("found %v, with the receipt %v", found, receipt)
-	}
-	receipt["result"] = object{"winners": []string{"lead"}}
-	c.want(422, "/ticket/find", object{"code": code, "receipt": receipt, "names": names})
-	c.want(422, "/ticket/accept", object{"ticket": sold}) // it has closed by now
+	synctest.Test(t, func(t *testing.T) {
+		c, names := start(t), []string{"gold", "tin"}
+		sold := c.want(200, "/ticket/submit", object{"title": "chest", "method": "winners", "count": 1, "names": names})
+		c.want(200, "/ticket/accept", object{"ticket": sold, "names": names})
+		c.want(422, "/ticket/accept", object{"ticket": sold, "names": []string{"gold", "silver"}})
+		code := sold["ticket"]
+		c.want(200, "/ticket/prove", object{"code": code})
+		receipt := c.want(200, "/ticket/result", object{"code": code, "names": names})
+		found := c.want(200, "/ticket/find", object{"code": code, "receipt": receipt, "names": names})
+		if found["status"] != "drawn" || fmt.Sprint(found["result"]) != fmt.Sprint(receipt["result"]) {
+			t.Errorf("found %v, with the receipt %v", found, receipt)
+		}
+		receipt["result"] = object{"winners": []string{"lead"}}
+		c.want(422, "/ticket/find", object{"code": code, "receipt": receipt, "names": names})
+		c.want(422, "/ticket/accept", object{"ticket": sold}) // it has closed by now
+	})
 }
 
 func TestASeriesIsRegisteredAndLookedUp(t *testing.T) {
 	t.Parallel()
-	c := start(t)
-	first := c.want(200, "/ticket/series", object{"title": "Keno", "method": "drums", "every_s": 1, "draws": 1000,
-		"drums": []object{{"count": 20, "min": 1, "max": 80, "distinct": true}}})
-	for range 2 {
-		c.want(200, "/ticket/register", object{"ticket": first})
-	}
-	next := c.want(200, "/ticket/next", object{"ticket": first})
-	found := c.want(200, "/ticket/find", object{"code": next["ticket"], "wait": true})
-	if found["status"] != "drawn" || len(found["result"].(object)["drums"].([]any)[0].([]any)) != 20 {
-		t.Error(found)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := start(t)
+		first := c.want(200, "/ticket/series", object{"title": "Keno", "method": "drums", "every_s": 1, "draws": 1000,
+			"drums": []object{{"count": 20, "min": 1, "max": 80, "distinct": true}}})
+		for range 2 {
+			c.want(200, "/ticket/register", object{"ticket": first})
+		}
+		next := c.want(200, "/ticket/next", object{"ticket": first})
+		found := c.want(200, "/ticket/find", object{"code": next["ticket"], "wait": true})
+		if found["status"] != "drawn" || len(found["result"].(object)["drums"].([]any)[0].([]any)) != 20 {
+			t.Error(found)
+		}
+	})
 }
 
 func TestTheGuideListsEveryCall(t *testing.T) {
@@ -258,7 +293,10 @@ func TestTheGuideListsEveryCall(t *testing.T) {
 }
 
 func FuzzCalls(f *testing.F) {
-	c := start(f)
+	network := newNetwork()
+	url, stop := apitest.Live(network, 1000)
+	f.Cleanup(stop)
+	c := caller{TB: f, Server: newServer(f, network, url)}
 	for path := range calls {
 		f.Add(path, `{"round":1,"label":"a"}`)
 		f.Add(path, `{"ticket":{}}`)

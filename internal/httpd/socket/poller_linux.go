@@ -51,6 +51,7 @@ type loop struct {
 	sleep   *os.File
 	gate    sync.Locker
 	cores   int
+	begin   sync.Once // with the first socket, since a worker that sleeps in the kernel would stop a fake clock
 	helpers atomic.Int32
 	working sync.WaitGroup
 	closed  atomic.Bool
@@ -76,7 +77,6 @@ func NewPoller(gate sync.Locker) (*Poller, error) {
 		}
 		l.gate, l.cores = gate, min(coresPerLoop, runtime.GOMAXPROCS(0))
 		p.loops = append(p.loops, l)
-		l.startWorker(false)
 	}
 	return p, nil
 }
@@ -135,6 +135,7 @@ func (p *Poller) Watch(c *Conn) {
 	}
 	c.Conn.Close()
 	c.Conn, c.direct = s, s
+	l.begin.Do(func() { l.startWorker(false) })
 }
 
 // duplicate returns a second descriptor for a connection's socket, if it has one.

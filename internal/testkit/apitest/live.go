@@ -2,7 +2,7 @@ package apitest
 
 import (
 	"context"
-	"os"
+	"net"
 	"sync"
 	"time"
 
@@ -16,12 +16,16 @@ import (
 // Live serves any network by the real clock, until stop is called. It publishes
 // each round when it is due, through the round last, and then halts. The claims that it
 // is sent go into the network's next block, unless a later server of that network takes its place.
+// It is late if it is short of CPU, so a test that needs it on time should use [Wires.Live] if it can.
 func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
-	dir := chaintest.Must(os.MkdirTemp("", "apitest"))
+	return liveAt(context.Background(), Listen(), network, last)
+}
+
+func liveAt(ctx context.Context, listener net.Listener, network *chaintest.Network, last uint64) (url string, stop func()) {
 	chain := network.AtGenesis() // it learns of each handover with its block
-	history := chaintest.Must(store.Open(dir, chain, Quiet))
-	listener := Listen()
-	ctx, cancel := context.WithCancel(context.Background())
+	// On a disk each block would wait for a dozen flushes, and so for whatever else the machine is writing.
+	history := chaintest.Must(store.OpenWindow(chain, Quiet)).Store
+	ctx, cancel := context.WithCancel(ctx)
 	publish := func(until uint64) {
 		for round := history.Head().Round + 1; round <= min(until, last); round++ {
 			if height := network.HeightOf(network.EpochOf(round)); height > history.Head().Sealed {
@@ -36,7 +40,9 @@ func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
 			}
 		}
 	}
-	publish(network.RoundAt(time.Now()))
+	for ctx.Err() == nil && history.Head().Round < min(last, network.RoundAt(time.Now())) { // more fall due meanwhile
+		publish(network.RoundAt(time.Now()))
+	}
 	var wg sync.WaitGroup
 	wg.Go(func() { publish(last) })
 	c := api.Config{
@@ -51,7 +57,6 @@ func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
 		cancel()
 		wg.Wait()
 		check(history.Close())
-		check(os.RemoveAll(dir))
 	}
 }
 
