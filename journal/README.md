@@ -733,6 +733,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |
 | [XK3](bugs/XK3-empty-mirrors-stall.md) | Empty mirrors that listed each other stalled for 45 s at their start | fixed | a tester |
 | [XK4](bugs/XK4-mirror-vouches-for-old-disks.md) | A mirror caught up from a restored member, and lifted the guard against old disks | fixed | a tester |
+| [WR1](bugs/WR1-live-test-server-falls-behind.md) | The tests' live server fell behind the clock on a busy machine | fixed | CI |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.
