@@ -261,6 +261,25 @@ func TestAMirrorThatReturnsInAHaltFollowsTheMembersThatStayedUp(t *testing.T) {
 	m.wantStill("5", a)
 }
 
+// No disk is old or empty, but members that list only this relay would take it for an emptied mirror.
+func TestARelayThatStartsInAHaltAnswersForItsMirrors(t *testing.T) {
+	if known.Bug(t, "WA1", "the relay has followed nothing") {
+		return
+	}
+	node := newVoter(t, 16, 0)
+	first := start(t, config(t.TempDir(), node.Now, node.URL))
+	node.decide(t, 5)
+	first.awaitFollowed(5)
+	upstream := watchWords(t, first.url)
+	c := config("", node.Now, upstream.URL)
+	c.RelayBytes = 1 << 20
+	relay := start(t, c)
+	upstream.awaitAsked(t)
+	if relay.followed() == "0" {
+		t.Error("the relay has followed nothing")
+	}
+}
+
 func TestABlockThatAMirrorLacksIsNotFollowed(t *testing.T) {
 	node := newVoter(t, 16, 0)
 	m := start(t, config(t.TempDir(), node.Now, node.URL))

@@ -10,6 +10,7 @@
 | 20 at once, and for a while a compiler | 15 passed, 2 failed after 185 s, and 3 at their ends |
 | 20 more, beside 6 others, a compiler and a test | all 20 failed by being late, which shows only that the cores were too few |
 | 12 at once, with the disk dead for up to 5 s before the mirrors were killed | all passed |
+| 12 at once, after the fix below, while the cores were full and the host took some of them | the first 6 passed, and the 6 that began later had no round in time |
 
 **The early failures were the scenario's fault.** After the power cut, one mirror and one member must each show every plan alone. If that took over 3 s, a plan's round fell due meanwhile.
 A lone server cannot know whether that round is out, so it sends the stamp in a 503 ([E3](E3-draw-hidden-in-a-halt.md)). Both clients take that, but the scenario waited a minute for a 200.

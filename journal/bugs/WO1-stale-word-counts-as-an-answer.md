@@ -10,7 +10,7 @@ The test of that fix demanded the 1.
 
 **Fix.** A first word counts for nothing. Only "unknown" itself, as from an older release, is taken at once. The test now demands 0, and both of the tester's scripts give one value (one run of each).
 
-**Cost.** A new mirror counts as emptied until it has seen a block agreed, as the guide says.
+**Cost.** A new mirror counts as emptied until it has seen a block agreed, as the guide says. So does a relay after each start ([WA1](WA1-restarted-relay-is-an-emptied-mirror.md)).
 
 **Tests that changed.** Three in `followed_test.go` waited for that 1 to learn that the mirror had asked. They now count its questions. In one, a mock's word began above where it then rose to, and now begins just below.
 The rule is still in neither the model nor the simulation.

@@ -1,0 +1,16 @@
+# WA1: Members that list only relays halt after a restart
+
+**State:** open. **Found by:** a tester. **Test:** `TestARelayThatStartsInAHaltAnswersForItsMirrors`, expected to fail
+
+**How it shows.** Each of four members listed only a relay of three mirrors. Two members restarted with their relays, and no block was agreed again (P24). So it was when all were killed.
+Each halted in two runs of two. Both went on if the relays stayed up, and before [WO1](WO1-stale-word-counts-as-an-answer.md)'s fix.
+
+**Cause.** A relay keeps nothing, so each start makes it an emptied mirror. It used to take its mirrors' first word for an answer, which is just what let an emptied mirror fork.
+
+| option, none of them built | what stands against it |
+| --- | --- |
+| A relay has answered once its pin, or most of its mirrors, have ever followed a block | That is WO1 for relays: two values if those mirrors are restored with the members, who cannot see whom a relay follows. |
+| Refuse a list of only relays | Nothing in its answers says that a server is one. A new field could, for `doctor` to check. |
+| Undo WO1's fix | Two values are worse than a halt. |
+
+**The way out** is to list a mirror that has a disk, as the guide and the changelog now say.
