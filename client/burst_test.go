@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -176,4 +177,30 @@ func TestAFixedPoolOfReadersFailsNoRead(t *testing.T) {
 			t.Errorf("%d reads failed", failed.Load())
 		}
 	})
+}
+
+// The workers rest between reads, so now and then their line is a little longer than it has lately been.
+func TestAPoolOfReadersThatRestFailsNoRead(t *testing.T) {
+	for _, rest := range []time.Duration{2 * time.Second, 20 * time.Second} {
+		bubble(t, rest.String(), func(t *testing.T) {
+			advanceTo(2000)
+			c := startMirrors(t, 1, slow(2*time.Second, always(200, nil))).client()
+			var failed atomic.Int64
+			var workers sync.WaitGroup
+			for worker := range uint64(150) {
+				workers.Go(func() {
+					random := rand.New(rand.NewPCG(1, worker))
+					for i := range uint64(12) {
+						if _, err := c.Transcript(t.Context(), 1+150*i+worker); !errors.Is(err, beacon.ErrMalformed) {
+							failed.Add(1)
+						}
+						time.Sleep(time.Duration(random.Int64N(int64(rest))))
+					}
+				})
+			}
+			if workers.Wait(); failed.Load() > 0 {
+				t.Errorf("%d reads failed", failed.Load())
+			}
+		})
+	}
 }

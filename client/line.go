@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -99,25 +100,30 @@ type line struct {
 // A growth tells a line that keeps growing from a burst that is being worked off. It remembers lengths for one or two
 // spans of [idleLimit], or an old burst would excuse any line that is shorter.
 type growth struct {
-	at           time.Duration // when the line last grew beyond every length that is remembered
+	at           time.Duration // when the line last grew beyond all of these lengths, and well beyond its level
 	spanAt       time.Duration // when the present span began
 	most, before int           // the greatest length in that span, and in the one before
+	level        int           // and in the first span, or in the last one that was no longer than the one before
 }
 
 func (g *growth) noteArrival(length int, now time.Duration) {
 	if length == 0 {
-		g.spanAt, g.most, g.before = now, 0, 0
+		*g = growth{at: g.at, spanAt: now}
 	} else if now-g.spanAt >= idleLimit {
+		if g.before <= 0 || g.most <= g.before {
+			g.level = g.most
+		}
 		g.spanAt, g.most, g.before = now, 0, g.most
 	}
-	if length > max(g.most, g.before) {
+	// By chance alone, the length of a steady line varies by about its square root.
+	if length > max(g.most, g.before, g.level+2*int(math.Sqrt(float64(length)))) {
 		g.at = now
 	}
 	g.most = max(g.most, length)
 }
 
 // noteEnded keeps a read that was ended unanswered from making the line seem to shrink.
-func (g *growth) noteEnded() { g.most, g.before = g.most-1, g.before-1 }
+func (g *growth) noteEnded() { g.most, g.before, g.level = g.most-1, g.before-1, g.level-1 }
 
 // errQueued ends a request that was never sent, while its server was answering others. Unlike a silent
 // server, that one might well have had the answer.

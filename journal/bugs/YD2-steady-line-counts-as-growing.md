@@ -6,6 +6,6 @@
 
 **Cause.** Since [G7](G7-burst-of-reads.md)'s limit forgets old peaks, a line that only reached its greatest remembered length counted as growing. A fixed pool does so at every read.
 
-**Fix.** It must go beyond that length. The new test lost 148 of 600 reads without that, and the tester's script now loses none (one run).
+**Fix.** It must go beyond that length. The new test lost 148 of 600 reads without that, and the tester's script now loses none (one run). Workers that rest still lost reads, which was [WC2](WC2-steady-line-wobbles.md).
 
 **Cost.** None.
