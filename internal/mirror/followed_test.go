@@ -41,10 +41,11 @@ type voter struct {
 	followed atomic.Uint64
 }
 
-// A balancer gives each question for a word to the next of its servers.
+// A balancer passes requests on to the server whose turn it is.
 type balancer struct {
 	*httptest.Server
 	words
+	turn atomic.Int64
 }
 
 func watchWords(t *testing.T, servers ...string) *balancer {
@@ -52,11 +53,10 @@ func watchWords(t *testing.T, servers ...string) *balancer {
 	b.Server = httptest.NewServer(&httputil.ReverseProxy{
 		ErrorLog: log.New(io.Discard, "", 0),
 		Rewrite: func(r *httputil.ProxyRequest) {
-			turn := uint64(0)
 			if r.In.URL.Query().Has("held") {
-				turn = b.asked.Add(1)
+				b.asked.Add(1)
 			}
-			r.SetURL(chaintest.Must(url.Parse(servers[turn%uint64(len(servers))])))
+			r.SetURL(chaintest.Must(url.Parse(servers[b.turn.Load()])))
 		},
 	})
 	t.Cleanup(b.Close)
@@ -75,11 +75,15 @@ func newVoter(t *testing.T, round, followed uint64) *voter {
 	return v
 }
 
-// awaitAsked returns once a mirror has had the present word.
+// awaitAsked returns once a mirror has had the present word. It asks for that each second. Its probes look the same,
+// and can come sooner, so two requests alone would prove nothing.
 func (w *words) awaitAsked(t testing.TB) {
 	t.Helper()
-	asked := w.asked.Load()
-	apitest.Eventually(t, "it asks again", func() bool { return w.asked.Load() >= asked+2 })
+	for _, pause := range []time.Duration{0, 1500 * time.Millisecond} {
+		time.Sleep(pause)
+		asked := w.asked.Load()
+		apitest.Eventually(t, "it asks again", func() bool { return w.asked.Load() > asked })
+	}
 }
 
 // decide has the voter go from one height to the next, in a mirror's sight.
@@ -213,8 +217,20 @@ func TestWhatMirrorsFollowedBeforeTheirStartIsNotPassedOn(t *testing.T) {
 	upstream := watchWords(t, restored...)
 	m := start(t, config(t.TempDir(), node.Now, upstream.URL))
 	m.matches(16)
-	upstream.awaitAsked(t)
 	m.wantStill("0", upstream)
+	upstream.turn.Store(1)
+	m.wantStill("0", upstream)
+}
+
+// One address stands for a member that was cut off at height 5, and for one that has restarted.
+func TestAWordThatReturnsIsNoRise(t *testing.T) {
+	node := newVoter(t, 16, 5)
+	m := start(t, config(t.TempDir(), node.Now, node.URL))
+	m.matches(16)
+	for _, word := range []uint64{5, 0, 4, 5} {
+		node.followed.Store(word)
+		m.wantStill("0", node)
+	}
 }
 
 // A member's word goes from 0 straight to the first block that it sees decided.

@@ -10,12 +10,13 @@
 | 20 at once, and for a while a compiler | 15 passed, 2 failed after 185 s, and 3 at their ends |
 | 20 more, beside 6 others, a compiler and a test | all 20 failed by being late, which shows only that the cores were too few |
 | 12 at once, with the disk dead for up to 5 s before the mirrors were killed | all passed |
-| 12 at once, after the fix below, while the cores were full and the host took some of them | the first 6 passed, and the 6 that began later had no round in time |
+| 12 at once, after the fix below, while the host took up to half of the cores' time | the first 6 passed, and the 6 that began later had no round in time |
 
 **The early failures were the scenario's fault.** After the power cut, one mirror and one member must each show every plan alone. If that took over 3 s, a plan's round fell due meanwhile.
 A lone server cannot know whether that round is out, so it sends the stamp in a 503 ([E3](E3-draw-hidden-in-a-halt.md)). Both clients take that, but the scenario waited a minute for a 200.
 
-**Fix.** Those two look-ups take a stamp in a refusal, and the checker verifies that it holds the plan. Every other look-up still needs a 200, and so do these plans at every server in the end.
+**Fix.** Those two look-ups take a stamp in a refusal, and the checker verifies that it holds the plan. A review found that looser than before, so the round must now also be due, and one that the server had not served.
+Every other look-up still needs a 200, and so do these plans at every server in the end.
 With a pause of 5 s put in before the restart, the old scenario failed in three runs of three, and the new one passed in three of three.
 
 **The failures at the end** had round 1 up to 6 s late, since the compiler ran while those chains began. That is [KB10](KB10-crowded-cores-at-120.md), and it fits CI's line.

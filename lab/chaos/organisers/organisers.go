@@ -5,7 +5,6 @@ package organisers
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/hex"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -173,7 +172,7 @@ func (o *Organisers) register(ctx context.Context, c *client.Client, p signedPla
 			return // it is still waiting
 		}
 		read.Answered = time.Now()
-		o.History.AddRead(read, history.Registration(hex.EncodeToString(stamp.Bytes())))
+		o.History.AddRead(read, history.Registration(stamp.Bytes()))
 		o.waiting.Add(-1)
 		if then != nil {
 			then(stamp)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
@@ -48,22 +49,26 @@ func (r Reader) LookUp(ctx context.Context, id string) (registered bool) {
 }
 
 // LookUpAlone is [Reader.LookUp] for a server that is cut off from the beacon. That cannot know whether an overdue
-// round is out, and so sends the stamp in a refusal. This records it as a registration, which the stamp must bear out.
+// round is out, and so sends the stamp in a refusal. This records it as a registration, unless it had served the round.
 func (r Reader) LookUpAlone(ctx context.Context, id string) (registered bool) {
 	read := Read{Server: r.Server, Document: Draw, Draw: id, Asked: time.Now()}
 	status, body := get(ctx, r.URL+"/v1/draws/"+id, patience)
-	var refusal struct{ Stamp string }
-	if status == http.StatusServiceUnavailable && json.Unmarshal(body, &refusal) == nil && refusal.Stamp != "" {
-		status, body = http.StatusOK, Registration(refusal.Stamp)
+	var refusal struct{ Stamp spec.Hex }
+	if status == http.StatusServiceUnavailable && json.Unmarshal(body, &refusal) == nil {
+		parsed, _ := registry.ParseID(id) // if it is none, no stamp verifies
+		stamp, err := registry.VerifyStamp(r.Chain, parsed, refusal.Stamp)
+		if err == nil && stamp.Round > r.History.NewestAt(r.Server) && stamp.Round <= r.Chain.RoundAt(time.Now()) {
+			status, body = http.StatusOK, Registration(refusal.Stamp)
+		}
 	}
 	read.Status, read.Answered = status, time.Now()
 	r.History.AddRead(read, body)
 	return saysRegistered(body)
 }
 
-// Registration returns an answer which says that a stamp, in hexadecimal, proves a plan.
-func Registration(stamp string) []byte {
-	return fmt.Appendf(nil, `{"status":"registered","stamp":%q}`, stamp)
+// Registration returns an answer which says that a stamp proves a plan.
+func Registration(stamp []byte) []byte {
+	return fmt.Appendf(nil, `{"status":"registered","stamp":"%x"}`, stamp)
 }
 
 func saysRegistered(body []byte) bool {
