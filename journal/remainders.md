@@ -22,11 +22,14 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | XL1 | A font, an indent or a table's style disguises a cell, or a plan binds no workbook. | [XL1](bugs/XL1-formats-fool-the-checker.md) |
 | KB21 | 500 clients on each core were 16.6 s late after a halt. | [R12](bugs/R12-crowd-collapses.md), and [a run](results/promises.md) |
 | UP3 | A mirror stops and members restart, within two blocks of the upgrade from `bd7d54a`. | [WO3](bugs/WO3-first-block-is-never-followed.md) |
+| WA1 | Every listed mirror is emptied during a rolling restart of the members. | [WP3](bugs/WP3-emptied-mirrors-in-a-rolling-restart.md) |
+| WA1 | Everything is killed just as a new chain's second block is agreed. | [WA2](bugs/WA2-power-cut-before-any-block-is-followed.md) |
 | KB10 | On an overloaded machine, round 1 came 4.3 to 5.6 s late among a few members too (three runs). That the load caused it is inferred. | [KB20](bugs/KB20-loose-ends-of-the-tests.md) |
 | CO3 | In a beacon that has shrunk, a member that loses its keys' disk needs the first committee's count of witnesses. | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) |
 | CO3 | Newcomers count as moved until a list names them, and `doctor` does not warn of that. | [YL1](bugs/YL1-lab-members-learn-no-address.md) |
 | LB2 | A block that very few members hold is found slowly. | [LB1](bugs/LB1-large-block-never-arrives.md) |
 | KB25 | With no majority, a relay's first read of a distant round can get 503. | [RC2](bugs/RC2-relay-has-no-past.md) |
+| KB25 | With no majority, reads of an earlier committee's rounds take up to 16 s. | [WP4](bugs/WP4-old-rounds-wait-for-several-hearings.md) |
 | G7 | Thousands of reads at once take over 5 s at near mirrors too. | [G7](bugs/G7-burst-of-reads.md) |
 | YS3 | Behind a busy balancer, all three asks for a lineage can reach the one mirror that lags, and `get` then ends with 2 (YV1; 9 runs of 150). | [YS2](bugs/YS2-lagging-mirror-looks-forged.md) |
 | KB24 | Several networks take all of a relay's workers while a mirror hangs. | [SV3](bugs/SV3-one-reader-blocks-the-past.md) |
