@@ -277,6 +277,18 @@ func TestAWriteThatFailsAtTheTwinIsTakenBack(t *testing.T) {
 	})
 }
 
+func TestACutWaitsForTheLastWrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c, _, _ := live(t, 1)
+		f := newFolder(t, c)
+		b, _ := savedBatch(c, f.organiser, time.Now())
+		if saved, isExact := f.begin(b).end(time.Minute); saved != 3 || !isExact || drawsIn(f, b) != 3 {
+			t.Errorf("the claim has %d draws, and the folder %d", saved, drawsIn(f, b))
+		}
+	})
+}
+
 // A kill can leave the twin a write behind the file, or only its name.
 func TestARestoreKeepsWhatWasClaimedAfterAKill(t *testing.T) {
 	t.Parallel()

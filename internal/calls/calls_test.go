@@ -43,8 +43,9 @@ func startFar(t *testing.T, delay time.Duration) caller {
 	return caller{t, newServer(t, network, wires.Live(network, 1000), link), network, wires}
 }
 
+// newNetwork starts off the beat, since a fake clock would otherwise make each call just as a round is due.
 func newNetwork() *chaintest.Network {
-	return chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli() - 2000, PeriodMS: 500,
+	return chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli() - 2123, PeriodMS: 500,
 		RoundsPerEpoch: 2, EpochsPerBlock: 1, LookaheadMS: 2000})
 }
 

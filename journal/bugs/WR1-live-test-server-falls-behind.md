@@ -27,4 +27,7 @@ Failures with `-race -short`, on one core. Flushes were delayed with strace's `i
 **Cost.** The tests of `internal/calls` no longer use the client's own connections, which the program's tests still do.
 Those run real processes, so they keep the real clock, and their live servers need a sixth of a core each under the detector.
 
+**A review** ran 23 mutations of the product against the old and the new tests. Only the old ones caught a `/next` that was a round early, since on the fake clock the call fell just on a due time (WV1).
+That chain now begins off the second, and the test catches it. Neither set caught four others, in one package's tests: only the first copy is registered, a final stamp does not wait for its round, `Submit` drops its notice, and unsaved draws count as saved.
+
 **A failed attempt.** A draft stopped each server through a `sync.Once` from two goroutines. One that waits for a mutex stops a fake clock too, and the test hung.
