@@ -391,3 +391,56 @@ func TestOneServersOverdueIsNotPassedOnBeforeTheRestAreHeard(t *testing.T) {
 		}
 	})
 }
+
+func TestServersThatDeniedARoundBeforeItWasDueAreAskedAgain(t *testing.T) {
+	far := slow(10*step, honest)
+	for name, c := range map[string]struct {
+		early   time.Duration
+		servers []server
+	}{
+		"behind a silent one":            {50 * step, []server{silent, honest, honest, honest}},
+		"before a silent one":            {50 * step, []server{honest, honest, honest, silent}},
+		"beside one that fails late":     {20 * step, []server{honest, slow(40*step, dead)}},
+		"though the denial arrived late": {5 * step, []server{far, silent}},
+	} {
+		bubble(t, name, func(t *testing.T) {
+			f := newFleet(c.servers...)
+			for i, s := range c.servers {
+				f.replace(i, onReads(s))
+			}
+			reader := f.client()
+			time.Sleep(time.Until(reader.Due(9).Add(-c.early)))
+			r, err := reader.Get(t.Context(), 9)
+			wantRound(t, 9, r, err)
+			if late := time.Since(reader.Due(9)); late > time.Second/2 {
+				t.Errorf("it came %v late", late)
+			}
+		})
+	}
+}
+
+func TestAnEarlyDenialCostsAtMostOneMoreRequest(t *testing.T) {
+	for early, want := range map[time.Duration]int{150 * step: 1, 50 * step: 2, -step: 1} {
+		bubble(t, fmt.Sprint(early, " early"), func(t *testing.T) {
+			f := newFleet(stuckAt(8), stuckAt(8), silent)
+			c := f.client()
+			time.Sleep(time.Until(c.Due(9).Add(-early)))
+			c.Get(t.Context(), 9)
+			if got := []int{f.requests(0), f.requests(1), f.requests(2)}; !slices.Equal(got, []int{want, want, 1}) {
+				t.Errorf("the servers had %v requests", got)
+			}
+		})
+	}
+}
+
+func TestAnEarlyDenialIsNotPassedOnOnceTheRoundIsDue(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		f := newFleet(honest, silent)
+		c := f.client()
+		time.Sleep(time.Until(c.Due(9).Add(-50 * step)))
+		time.AfterFunc(10*step, func() { f.replace(0, dead) })
+		if _, err := c.Get(t.Context(), 9); isDenial(err) || !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("got %v", err)
+		}
+	})
+}

@@ -123,6 +123,8 @@ export class Read<T> implements Turn {
   #isOver = false;
   /** A server's word that the round is still to come, if the clock agrees. */
   #early?: { error: TallyglassError; cancelWait(): void };
+  /** The servers that have said so. */
+  readonly #premature: number[] = [];
 
   constructor(
     readonly servers: Servers,
@@ -189,16 +191,17 @@ export class Read<T> implements Turn {
     this.#running.delete(mirror);
     this.#failures.set(mirror, { url: this.servers.urls[mirror], error });
     try {
-      if (this.query.plausible?.(error)) this.#takeOpinion(error);
+      if (this.query.plausible?.(error)) this.#takeOpinion(mirror, error);
       else this.#takeFault(mirror, error);
     } catch (thrown) {
       this.#reject(thrown); // by the user's onFailure
     }
   }
 
-  #takeOpinion(error: TallyglassError): void {
+  #takeOpinion(mirror: number, error: TallyglassError): void {
     const { opinions, isChecking } = this.query;
     if (error.code === "not-yet" && !isChecking) {
+      this.#premature.push(mirror);
       if (!this.#early) this.#beginEarlyWait(error);
       return this.#askTheRest();
     }
@@ -221,11 +224,26 @@ export class Read<T> implements Turn {
    * The silent servers have their whole time if the round falls due meanwhile, or if reads wait in their lines.
    * This read may be one of those, and a server that has not been sent it may have the round.
    */
-  #beginEarlyWait(error: TallyglassError): void {
+  #beginEarlyWait(error: TallyglassError, wasCrowded = false): void {
     const isCrowded = (mirror: number) => !this.#failures.has(mirror) && this.servers.lines.isAwaited(mirror);
-    const believe = () => this.query.plausible!(error) && !this.#tried.some(isCrowded) && this.#giveUp();
+    const review = () => {
+      if (this.#askAgainIfDue()) return;
+      if (wasCrowded || this.#tried.some(isCrowded)) this.#beginEarlyWait(error, true);
+      else this.#giveUp();
+    };
     this.#early?.cancelWait();
-    this.#early = { error, cancelWait: afterListening(EARLY_WAIT, believe) };
+    this.#early = { error, cancelWait: afterListening(EARLY_WAIT, review) };
+  }
+
+  /** Once the round is due, forgets the denials from before, and asks their servers again. Returns whether it has. */
+  #askAgainIfDue(): boolean {
+    if (!this.#early || this.query.plausible!(this.#early.error)) return false;
+    this.#early.cancelWait();
+    this.#early = undefined;
+    const mirrors = this.#premature.splice(0);
+    for (const mirror of mirrors) this.#failures.delete(mirror);
+    for (const mirror of mirrors) this.servers.lines.join(mirror, this);
+    return true;
   }
 
   #untried(): number[] {
@@ -253,6 +271,7 @@ export class Read<T> implements Turn {
   }
 
   #giveUp(): void {
+    if (this.#askAgainIfDue()) return;
     const { what, plausible } = this.query;
     const failures = this.#tried.flatMap((mirror) => this.#failures.get(mirror) ?? []);
     const error = summarise(what, failures);
