@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // The server has the first block's seal from before a resume, which has replaced the second block.
@@ -49,4 +50,24 @@ func TestATileFollowsAReplacedSeal(t *testing.T) {
 	chaintest.Must(0, s.Store.PutSeals(network.Seal(32)))
 	chaintest.Must(0, s.Store.PutSeals(network.Seal(31)))
 	expect(t, "the tile", get(url), 200, want)
+}
+
+// The two servers stand for one mirror, before and after it has filled an empty disk from another source.
+func TestAnImmutableSealIsTheSameWhicheverEvidenceCameFirst(t *testing.T) {
+	if known.Bug(t, "WP2", "two seals are both immutable") {
+		return
+	}
+	before, after := start(t), start(t)
+	before.Open(13)
+	other := network.Seal(1)
+	other.NextCertificate = network.Certify(other.NextHeader, []int{1, 2, 3})
+	chaintest.Must(0, after.Store.PutSeals(other))
+	chaintest.Must(0, after.Store.PutSeals(network.Seal(2)))
+	chaintest.Must(0, after.Store.PutOpenings(13, round(13).Proof.Opening))
+	a, b := get(before.URL+named+"/v1/epochs/0/seal"), get(after.URL+named+"/v1/epochs/0/seal")
+	expect(t, "before", a, 200, nil)
+	expect(t, "after", b, 200, nil)
+	if a.Header.Get("Cache-Control") == forever && b.Header.Get("Cache-Control") == forever && !bytes.Equal(a.Body, b.Body) {
+		t.Error("two seals are both immutable")
+	}
 }
