@@ -698,6 +698,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YG1](bugs/YG1-stale-word-lifts-the-guard.md) | An upstream's stale word let restored members fork | fixed | a tester |
 | [YG2](bugs/YG2-member-and-its-mirror-wait-for-each-other.md) | A member and a mirror that follows only it wait for each other | open | a tester |
 | [YG3](bugs/YG3-filled-folder-passes-for-an-old-mirror.md) | A mirror's folder that was filled from restored members let them fork | fixed | a tester |
+| [WD2](bugs/WD2-race-tests-starve.md) | Two tests failed under the race detector on a starved machine | fixed | CI |
 | [WP4](bugs/WP4-old-rounds-wait-for-several-hearings.md) | With most mirrors dead, reads of an earlier committee's rounds take up to 16 s | open | a tester |
 | [WP3](bugs/WP3-emptied-mirrors-in-a-rolling-restart.md) | Mirrors that are emptied during a rolling restart halt the beacon | open | a tester |
 | [WA2](bugs/WA2-power-cut-before-any-block-is-followed.md) | A power cut just after a chain's second block halts it | open | a tester |

@@ -37,10 +37,11 @@ func serve(t *testing.T, n *chaintest.Network, latest uint64, seal func(height u
 	return must(client.New(must(beacon.ParseInfo(n.Info())), []string{mirror(t, n, latest, seal)}))
 }
 
-// mirror calls one round the latest, and has what seal returns for each height.
+// mirror calls one round the latest, and has what seal returns for each height. Its answers are dealt and signed
+// beforehand, since on a crowded machine that can take longer than a client waits.
 func mirror(t *testing.T, n *chaintest.Network, latest uint64, seal func(height uint64) []byte) (url string) {
-	mux := http.NewServeMux()
-	mux.HandleFunc("/chains/{chain}/v1/rounds/latest", func(w http.ResponseWriter, _ *http.Request) { w.Write(n.Open(latest).JSON()) })
+	mux, newest := http.NewServeMux(), n.Open(latest).JSON()
+	mux.HandleFunc("/chains/{chain}/v1/rounds/latest", func(w http.ResponseWriter, _ *http.Request) { w.Write(newest) })
 	mux.HandleFunc("/chains/{chain}/v1/lineage", func(w http.ResponseWriter, r *http.Request) {
 		w.Write(n.LineageJSON(1, r.FormValue("changes") == "true"))
 	})
@@ -66,12 +67,11 @@ func knowing(n *chaintest.Network) *beacon.Chain {
 }
 
 func sealedThrough(n *chaintest.Network, last uint64) func(uint64) []byte {
-	return func(height uint64) []byte {
-		if height > last {
-			return nil
-		}
-		return n.Seal(height).JSON()
+	seals := map[uint64][]byte{}
+	for height := uint64(1); height <= last; height++ {
+		seals[height] = n.Seal(height).JSON()
 	}
+	return func(height uint64) []byte { return seals[height] }
 }
 
 func open(n *chaintest.Network, round uint64) *beacon.Round {
