@@ -15,6 +15,7 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // No server can prove that a round does not exist. These tests guard the rule that follows:
@@ -417,6 +418,32 @@ func TestServersThatDeniedARoundBeforeItWasDueAreAskedAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAServerThatDeniedARoundIsAskedAgainThoughTheClockIsFast(t *testing.T) {
+	if known.Bug(t, "WB2", `after it was due, it failed`) {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		c := newFleet(onReads(honest), silent).client(client.WithClock(func() time.Time { return time.Now().Add(time.Second) }))
+		time.Sleep(time.Until(c.Due(9).Add(-50 * step)))
+		if _, err := c.Get(t.Context(), 9); err != nil && time.Since(c.Due(9)) > time.Second {
+			t.Errorf("%v after it was due, it failed: %v", time.Since(c.Due(9)), err)
+		}
+	})
+}
+
+func TestASilentServerHasFiveSecondsThoughItsAnswerMightBeLarge(t *testing.T) {
+	if known.Bug(t, "WB1", `it waited for 1m`) {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(10)
+		c, began := newFleet(dead, silent).client(), time.Now()
+		if _, err := c.Transcript(t.Context(), 9); err == nil || time.Since(began) > 8*time.Second {
+			t.Errorf("it waited for %v: %v", time.Since(began), err)
+		}
+	})
 }
 
 func TestAnEarlyDenialCostsAtMostOneMoreRequest(t *testing.T) {

@@ -698,11 +698,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YG1](bugs/YG1-stale-word-lifts-the-guard.md) | An upstream's stale word let restored members fork | fixed | a tester |
 | [YG2](bugs/YG2-member-and-its-mirror-wait-for-each-other.md) | A member and a mirror that follows only it wait for each other | open | a tester |
 | [YG3](bugs/YG3-filled-folder-passes-for-an-old-mirror.md) | A mirror's folder that was filled from restored members let them fork | fixed | a tester |
+| [WB1](bugs/WB1-hung-mirror-holds-a-transcript.md) | A hung mirror holds up a Go read of a transcript for 70 s | open | a tester |
+| [WB2](bugs/WB2-stale-denial-with-a-fast-clock.md) | With a fast clock, a read still passes on an old "not yet" | open | a tester |
+| [WB3](bugs/WB3-enlarged-pool-loses-reads.md) | A pool of readers that was enlarged still loses reads | open | a tester |
 | [WD2](bugs/WD2-race-tests-starve.md) | Two tests failed under the race detector on a starved machine | fixed | CI |
 | [WP4](bugs/WP4-old-rounds-wait-for-several-hearings.md) | With most mirrors dead, reads of an earlier committee's rounds take up to 16 s | open | a tester |
 | [WP3](bugs/WP3-emptied-mirrors-in-a-rolling-restart.md) | Mirrors that are emptied during a rolling restart halt the beacon | open | a tester |
 | [WA2](bugs/WA2-power-cut-before-any-block-is-followed.md) | A power cut just after a chain's second block halts it | open | a tester |
-| [WC2](bugs/WC2-steady-line-wobbles.md) | A pool of readers that rest had reads failed in waves | fixed | a tester |
+| [WC2](bugs/WC2-steady-line-wobbles.md) | A pool of readers that rest had reads failed in waves | fixed in part | a tester |
 | [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | Members that list only relays halt after a restart | open | a tester |
 | [WD1](bugs/WD1-scenario-fails-on-a-slow-machine.md) | `draws-crashes` failed now and then | fixed in part | CI |
 | [WC1](bugs/WC1-slow-reader-loses-a-batch.md) | A slow reader of `ticket batch` lost every ticket | fixed | a tester |
@@ -747,7 +750,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [XK4](bugs/XK4-mirror-vouches-for-old-disks.md) | A mirror caught up from a restored member, and lifted the guard against old disks | fixed | a tester |
 | [WR1](bugs/WR1-live-test-server-falls-behind.md) | The tests' live server fell behind the clock on a busy machine | fixed | CI |
 | [WR2](bugs/WR2-devnet-ends-before-its-scripts.md) | A test's devnet ended while its scripts waited for their turns | fixed | a developer |
-| [WP1](bugs/WP1-early-denial-outlives-its-time.md) | Beside a hung mirror, a read begun just before its round was due ended in "not yet" | fixed | a tester |
+| [WP1](bugs/WP1-early-denial-outlives-its-time.md) | Beside a hung mirror, a read begun just before its round was due ended in "not yet" | fixed in part | a tester |
 | [WP2](bugs/WP2-immutable-seal-changes.md) | An immutable seal changes its evidence after an empty disk | open | a tester |
 
 ## The results of versions 2 and 3

@@ -30,6 +30,7 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | LB2 | A block that very few members hold is found slowly. | [LB1](bugs/LB1-large-block-never-arrives.md) |
 | KB25 | With no majority, a relay's first read of a distant round can get 503. | [RC2](bugs/RC2-relay-has-no-past.md) |
 | KB25 | With no majority, reads of an earlier committee's rounds take up to 16 s. | [WP4](bugs/WP4-old-rounds-wait-for-several-hearings.md) |
+| G7 | A pool of readers that was enlarged loses reads for some minutes after. | [WB3](bugs/WB3-enlarged-pool-loses-reads.md) |
 | G7 | Thousands of reads at once take over 5 s at near mirrors too. | [G7](bugs/G7-burst-of-reads.md) |
 | YS3 | Behind a busy balancer, all three asks for a lineage can reach the one mirror that lags, and `get` then ends with 2 (YV1; 9 runs of 150). | [YS2](bugs/YS2-lagging-mirror-looks-forged.md) |
 | KB24 | Several networks take all of a relay's workers while a mirror hangs. | [SV3](bugs/SV3-one-reader-blocks-the-past.md) |

@@ -1,6 +1,6 @@
 # WC2: A pool of readers that rest had reads failed in waves
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAPoolOfReadersThatRestFailsNoRead`
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestAPoolOfReadersThatRestFailsNoRead`
 
 **How it showed.** 400 workers shared a Go client, and rested for up to 2 s between reads, at a mirror that passed six requests a second. In one pool of three, 181 reads failed at once (P35).
 In a longer run, whose proxy also reset connections, 11 pools of 12 lost reads. Before [G7](G7-burst-of-reads.md)'s limit forgot old peaks, none did.
@@ -16,3 +16,5 @@ The new test lost 491 to 684 of 1,800 reads without this, and none with it in 15
 | End only as many reads as the line grows by | A long line stays long, so its reads wait for minutes. |
 
 **Cost.** A line that does keep growing is bounded a little later.
+
+**On real processes,** no pool of 28 lost a read. Before the fix, five of twelve did with rests of up to 20 s, and none of four with 2 s. What is left is [WB3](WB3-enlarged-pool-loses-reads.md).
