@@ -24,7 +24,7 @@ There, this scenario began in the same second as the simulation, the model and t
 They now run after the scenarios. No limit, load or seed has changed. CI's last lines now also say which promise a scenario broke.
 
 **With that change,** all 122 scenarios passed in one run of CI, and two failed in the next. `draws` had round 1 come 4.7 s late, and `handover-split` confirmed one plan of 39 after more than two blocks.
-In that hour the host took nearly as much of the cores' time as the programs got, and the scenarios that began first lagged by up to 2 s, where later ones lagged by 0.1 s. That the host caused both is inferred.
+In that hour the host took nearly two fifths of the cores' busy time, and the scenarios that began first lagged by up to 2 s, where later ones lagged by 0.1 s. That the host caused both is inferred.
 The plan was begun while the stage `js` ran, so that stage now runs before the scenarios. The late start is KB10, and stays: more time before round 1 would hide it, and not mend it.
 
 **Cost.** CI takes about 10 minutes longer, by estimate.
