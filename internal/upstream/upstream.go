@@ -58,6 +58,13 @@ type Server struct {
 
 // New checks the form of a server's address.
 func New(address string) (*Server, error) {
+	// A long poll is silent anyway, so only the kernel's probes show that its server's machine has gone.
+	keepAlive := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3}
+	return Through((&net.Dialer{Timeout: requestTimeout, KeepAliveConfig: keepAlive}).DialContext, address)
+}
+
+// Through is [New] for a server whose connections are made by dial.
+func Through(dial dialFunc, address string) (*Server, error) {
 	u, err := url.Parse(address)
 	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" ||
 		u.RawQuery != "" || u.Fragment != "" {
@@ -65,9 +72,7 @@ func New(address string) (*Server, error) {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes, transport.DisableCompression = 100, 16<<10, true
-	// A long poll is silent anyway, so only the kernel's probes show that its server's machine has gone.
-	keepAlive := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3}
-	transport.DialContext = (&net.Dialer{Timeout: requestTimeout, KeepAliveConfig: keepAlive}).DialContext
+	transport.DialContext = dial
 	if u.Scheme == "https" {
 		transport.DialContext = metered(transport.DialContext)
 	}

@@ -19,7 +19,9 @@ import (
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/testkit/bubble"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // Quiet discards logs.
@@ -90,8 +92,16 @@ func Start(t testing.TB, change ...func(*api.Config)) *Server {
 	return s
 }
 
-// Listen returns a listener on a free port.
-func Listen() net.Listener { return chaintest.Must(net.Listen("tcp", "127.0.0.1:0")) }
+// Listen returns a listener on a free port, which is in memory for a caller in a bubble.
+func Listen() net.Listener { return chaintest.Must(bubble.Listen("127.0.0.1:0")) }
+
+// Upstream returns the server at a URL, as a mirror or a member reads from it.
+func Upstream(url string) *upstream.Server {
+	if bubble.Inside() {
+		return chaintest.Must(upstream.Through(bubble.Dial, url))
+	}
+	return chaintest.Must(upstream.New(url))
+}
 
 // Background runs a server, which must not fail, until stop or the test's end.
 func Background(t testing.TB, run func(context.Context) error) (stop func()) {
@@ -170,7 +180,7 @@ func Do(method, url string, headers ...string) Answer {
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
-	response, err := http.DefaultTransport.RoundTrip(request)
+	response, err := bubble.Transport.RoundTrip(request)
 	if err != nil {
 		return Answer{Body: []byte(err.Error())}
 	}

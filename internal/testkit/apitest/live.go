@@ -13,10 +13,10 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
-// Live serves any network by the real clock, until stop is called. It publishes
+// Live serves any network by the caller's clock, until stop is called. It publishes
 // each round when it is due, through the round last, and then halts. The claims that it
 // is sent go into the network's next block, unless a later server of that network takes its place.
-// It is late if it is short of CPU, so a test that needs it on time should use [Wires.Live] if it can.
+// It is late if it is short of CPU, so a test that needs it on time should be in a bubble if it can.
 func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
 	return liveAt(context.Background(), Listen(), network, last)
 }

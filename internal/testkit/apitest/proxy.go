@@ -3,19 +3,19 @@ package apitest
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/testkit/bubble"
 )
 
 // Proxy relays to a server, and lets change alter each good answer. Of an answer
 // about history it gets only the records, and if it returns nil for those the whole body is empty.
 func Proxy(t testing.TB, target string, change func(r *http.Request, body []byte) []byte) string {
-	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s := bubble.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		a := Get(target+strings.Replace(r.RequestURI, "wait=10000ms", "wait=50ms", 1), "Accept", api.Binary)
 		if a.Status == http.StatusOK {
 			head := 0

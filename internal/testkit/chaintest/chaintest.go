@@ -37,6 +37,8 @@ type Network struct {
 	sets   []dealing.Set
 	pinned spec.Hash
 
+	openings sync.Map // by round, since several servers may be filled from one network
+
 	waiting map[uint64][]registry.Signed // for blocks that are not decided yet, by height
 	offer   func(height uint64, most int) []registry.Signed
 	records []*registry.Record
@@ -217,11 +219,15 @@ func (n *Network) Share(round uint64, member int) pvss.Share {
 
 // Open returns a round with its proof.
 func (n *Network) Open(round uint64) *spec.Round {
-	var shares []pvss.Share
-	for _, i := range QuorumOf(n.CommitteeOfRound(round), 0) {
-		shares = append(shares, n.Share(round, i))
+	opening, known := n.openings.Load(round)
+	if !known {
+		var shares []pvss.Share
+		for _, i := range QuorumOf(n.CommitteeOfRound(round), 0) {
+			shares = append(shares, n.Share(round, i))
+		}
+		s := pvss.Interpolate(shares)
+		opening, _ = n.openings.LoadOrStore(round, spec.Opening(s.Bytes()))
 	}
-	s := pvss.Interpolate(shares)
 	e, _ := n.Epoch(n.EpochOf(round))
-	return n.Round(e, round, s.Bytes())
+	return n.Round(e, round, opening.(spec.Opening))
 }
