@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strconv"
@@ -21,6 +20,7 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/bubble"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
@@ -34,7 +34,15 @@ func hourly() *chaintest.Network {
 }
 
 func serve(t *testing.T, n *chaintest.Network, latest uint64, seal func(height uint64) []byte) *client.Client {
-	return must(client.New(must(beacon.ParseInfo(n.Info())), []string{mirror(t, n, latest, seal)}))
+	return connect(must(beacon.ParseInfo(n.Info())), mirror(t, n, latest, seal))
+}
+
+// connect leaves the client its own connections, except in a bubble.
+func connect(chain *beacon.Chain, urls ...string) *client.Client {
+	if bubble.Inside() {
+		return must(client.New(chain, urls, client.WithHTTPClient(bubble.Client)))
+	}
+	return must(client.New(chain, urls))
 }
 
 // mirror calls one round the latest, and has what seal returns for each height. Its answers are dealt and signed
@@ -55,7 +63,7 @@ func mirror(t *testing.T, n *chaintest.Network, latest uint64, seal func(height 
 		w.WriteHeader(http.StatusNotFound)
 		io.WriteString(w, `{"status":404,"title":"Not Found"}`)
 	})
-	server := httptest.NewServer(mux)
+	server := bubble.NewServer(mux)
 	t.Cleanup(server.Close)
 	return server.URL
 }
@@ -79,119 +87,130 @@ func open(n *chaintest.Network, round uint64) *beacon.Round {
 }
 
 func TestOnlyItsRoundOpensAFileAcrossHandovers(t *testing.T) {
-	n := hourly()
-	c := serve(t, n, 2, sealedThrough(n, 6))
-	for _, round := range []uint64{4, 8, 9, 24} {
-		file := must(Lock(t.Context(), c, round, "ann", []byte("250")))
-		if got := must(Unlock(open(n, round), "ann", file)); string(got) != "250" {
-			t.Errorf("round %d gave %q", round, got)
+	bubble.Test(t, func(t *testing.T) {
+		n := hourly()
+		c := serve(t, n, 2, sealedThrough(n, 6))
+		for _, round := range []uint64{4, 8, 9, 24} {
+			file := must(Lock(t.Context(), c, round, "ann", []byte("250")))
+			if got := must(Unlock(open(n, round), "ann", file)); string(got) != "250" {
+				t.Errorf("round %d gave %q", round, got)
+			}
+			// Another round's opening must fail in the mathematics, and not only in a comparison of numbers.
+			thief := must(With(open(n, round), "ann"))
+			thief.opening = must(With(open(n, round-1), "ann")).opening
+			if _, err := age.Decrypt(bytes.NewReader(file), thief); !errors.Is(err, beacon.ErrInvalid) {
+				t.Errorf("round %d with the opening before it: %v", round, err)
+			}
 		}
-		// Another round's opening must fail in the mathematics, and not only in a comparison of numbers.
-		thief := must(With(open(n, round), "ann"))
-		thief.opening = must(With(open(n, round-1), "ann")).opening
-		if _, err := age.Decrypt(bytes.NewReader(file), thief); !errors.Is(err, beacon.ErrInvalid) {
-			t.Errorf("round %d with the opening before it: %v", round, err)
-		}
-	}
+	})
 }
 
 func TestLockRefuses(t *testing.T) {
-	n := hourly()
-	honest := sealedThrough(n, 3)
-	swapped := func(height uint64) []byte { // with a key whose opening is public
-		if height == 1 {
-			return honest(1)
+	bubble.Test(t, func(t *testing.T) {
+		n := hourly()
+		honest := sealedThrough(n, 3)
+		swapped := func(height uint64) []byte { // with a key whose opening is public
+			if height == 1 {
+				return honest(1)
+			}
+			keyOf := func(round uint64) []byte { return fmt.Appendf(nil, "%x", n.Open(round).Proof.V) }
+			return bytes.Replace(honest(height), keyOf(6), keyOf(1), 1)
 		}
-		keyOf := func(round uint64) []byte { return fmt.Appendf(nil, "%x", n.Open(round).Proof.V) }
-		return bytes.Replace(honest(height), keyOf(6), keyOf(1), 1)
-	}
-	for name, test := range map[string]struct {
-		c     *client.Client
-		round uint64
-		want  error
-	}{
-		"a round that is out":               {serve(t, n, 2, honest), 2, ErrTooLate},
-		"a round within a period":           {serve(t, n, 2, honest), 3, ErrTooLate},
-		"an overdue round in a halt":        {serve(t, n, 1, honest), 2, ErrTooLate},
-		"a round that a slow clock hides":   {serve(t, n, 6, honest), 6, ErrTooLate},
-		"a round beyond the lookahead":      {serve(t, n, 2, honest), 13, ErrNotSealed},
-		"a round that will never be":        {serve(t, n, 2, honest), 1 << 60, client.ErrNoSuchRound},
-		"a seal with a key of the mirror's": {serve(t, n, 2, swapped), 6, beacon.ErrInvalid},
-		"another block's seal":              {serve(t, n, 2, func(uint64) []byte { return honest(1) }), 6, beacon.ErrInvalid},
-	} {
-		if file, err := Lock(t.Context(), test.c, test.round, "ann", nil); !errors.Is(err, test.want) || file != nil {
-			t.Errorf("%s: %v", name, err)
+		for name, test := range map[string]struct {
+			c     *client.Client
+			round uint64
+			want  error
+		}{
+			"a round that is out":               {serve(t, n, 2, honest), 2, ErrTooLate},
+			"a round within a period":           {serve(t, n, 2, honest), 3, ErrTooLate},
+			"an overdue round in a halt":        {serve(t, n, 1, honest), 2, ErrTooLate},
+			"a round that a slow clock hides":   {serve(t, n, 6, honest), 6, ErrTooLate},
+			"a round beyond the lookahead":      {serve(t, n, 2, honest), 13, ErrNotSealed},
+			"a round that will never be":        {serve(t, n, 2, honest), 1 << 60, client.ErrNoSuchRound},
+			"a seal with a key of the mirror's": {serve(t, n, 2, swapped), 6, beacon.ErrInvalid},
+			"another block's seal":              {serve(t, n, 2, func(uint64) []byte { return honest(1) }), 6, beacon.ErrInvalid},
+		} {
+			if file, err := Lock(t.Context(), test.c, test.round, "ann", nil); !errors.Is(err, test.want) || file != nil {
+				t.Errorf("%s: %v", name, err)
+			}
 		}
-	}
-	for _, label := range []string{"", "\xff", strings.Repeat("x", 1025)} {
-		if _, err := Lock(context.Background(), serve(t, n, 2, honest), 6, label, nil); err == nil {
-			t.Errorf("the label %.9q passed", label)
+		for _, label := range []string{"", "\xff", strings.Repeat("x", 1025)} {
+			if _, err := Lock(context.Background(), serve(t, n, 2, honest), 6, label, nil); err == nil {
+				t.Errorf("the label %.9q passed", label)
+			}
 		}
-	}
+	})
 }
 
 func TestALockWaitsForASealWithinTheLookahead(t *testing.T) {
-	n := hourly()
-	var asked atomic.Int64
-	c := serve(t, n, 2, func(height uint64) []byte {
-		if height == 2 && asked.Add(1) <= 3 {
-			return nil
+	bubble.Test(t, func(t *testing.T) {
+		n := hourly()
+		var asked atomic.Int64
+		c := serve(t, n, 2, func(height uint64) []byte {
+			if height == 2 && asked.Add(1) <= 3 {
+				return nil
+			}
+			return n.Seal(height).JSON()
+		})
+		if got := must(Unlock(open(n, 6), "ann", must(Lock(t.Context(), c, 6, "ann", []byte("250"))))); string(got) != "250" {
+			t.Errorf("got %q", got)
 		}
-		return n.Seal(height).JSON()
 	})
-	if got := must(Unlock(open(n, 6), "ann", must(Lock(t.Context(), c, 6, "ann", []byte("250"))))); string(got) != "250" {
-		t.Errorf("got %q", got)
-	}
 }
 
 func TestALockGoesByTheLookaheadOfAMotion(t *testing.T) {
-	n := chaintest.New(5, 4, spec.Params{StartMS: time.Now().Add(-510 * time.Minute).UnixMilli(),
-		PeriodMS: time.Hour.Milliseconds(), RoundsPerEpoch: 2, EpochsPerBlock: 1, LookaheadMS: 3 * time.Hour.Milliseconds()})
-	motion := n.Move(nil, nil)
-	motion.LookaheadMS = 8 * time.Hour.Milliseconds()
-	n.Change(2, spec.Changes{Motion: n.Approve(motion)})
-	var asked atomic.Int64
-	c := serve(t, n, 8, func(height uint64) []byte {
-		if height > 8 || (height == 8 && asked.Add(1) <= 3) {
-			return nil
+	bubble.Test(t, func(t *testing.T) {
+		n := chaintest.New(5, 4, spec.Params{StartMS: time.Now().Add(-510 * time.Minute).UnixMilli(),
+			PeriodMS: time.Hour.Milliseconds(), RoundsPerEpoch: 2, EpochsPerBlock: 1, LookaheadMS: 3 * time.Hour.Milliseconds()})
+		motion := n.Move(nil, nil)
+		motion.LookaheadMS = 8 * time.Hour.Milliseconds()
+		n.Change(2, spec.Changes{Motion: n.Approve(motion)})
+		var asked atomic.Int64
+		c := serve(t, n, 8, func(height uint64) []byte {
+			if height > 8 || (height == 8 && asked.Add(1) <= 3) {
+				return nil
+			}
+			return n.Seal(height).JSON()
+		})
+		for round, want := range map[uint64]error{16: nil, 18: ErrNotSealed} {
+			if _, err := Lock(t.Context(), c, round, "ann", nil); !errors.Is(err, want) {
+				t.Errorf("round %d: %v", round, err)
+			}
 		}
-		return n.Seal(height).JSON()
 	})
-	for round, want := range map[uint64]error{16: nil, 18: ErrNotSealed} {
-		if _, err := Lock(t.Context(), c, round, "ann", nil); !errors.Is(err, want) {
-			t.Errorf("round %d: %v", round, err)
-		}
-	}
 }
 
 // Round 4 is out. The clock says 2, and so do all the mirrors but one.
 func TestOneCurrentMirrorShowsASlowClock(t *testing.T) {
-	n := hourly()
-	for current := range 4 {
-		var urls []string
-		var hasMoved atomic.Bool // after the first read, which asks several
-		for i := range 4 {
-			behind := httputil.NewSingleHostReverseProxy(must(url.Parse(mirror(t, n, 2, sealedThrough(n, 3)))))
-			latest := n.Open(4).JSON()
-			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if i == current && hasMoved.Load() && strings.HasSuffix(r.URL.Path, "/latest") {
-					w.Write(latest)
-				} else {
-					behind.ServeHTTP(w, r)
-				}
-			}))
-			t.Cleanup(server.Close)
-			urls = append(urls, server.URL)
+	bubble.Test(t, func(t *testing.T) {
+		n := hourly()
+		for current := range 4 {
+			var urls []string
+			var hasMoved atomic.Bool // after the first read, which asks several
+			for i := range 4 {
+				behind := httputil.NewSingleHostReverseProxy(must(url.Parse(mirror(t, n, 2, sealedThrough(n, 3)))))
+				behind.Transport = bubble.Transport
+				latest := n.Open(4).JSON()
+				server := bubble.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if i == current && hasMoved.Load() && strings.HasSuffix(r.URL.Path, "/latest") {
+						w.Write(latest)
+					} else {
+						behind.ServeHTTP(w, r)
+					}
+				}))
+				t.Cleanup(server.Close)
+				urls = append(urls, server.URL)
+			}
+			c := connect(knowing(n), urls...)
+			must(c.Latest(t.Context()))
+			hasMoved.Store(true)
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // these mirrors confirm no seal
+			t.Cleanup(cancel)
+			if _, err := Lock(ctx, c, 4, "ann", nil); !errors.Is(err, ErrTooLate) {
+				t.Errorf("mirror %d is current: %v", current, err)
+			}
 		}
-		c := must(client.New(knowing(n), urls))
-		must(c.Latest(t.Context()))
-		hasMoved.Store(true)
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // these mirrors confirm no seal
-		t.Cleanup(cancel)
-		if _, err := Lock(ctx, c, 4, "ann", nil); !errors.Is(err, ErrTooLate) {
-			t.Errorf("mirror %d is current: %v", current, err)
-		}
-	}
+	})
 }
 
 // Round 6 is out, but only at a mirror that is not on the sender's list.
@@ -199,21 +218,25 @@ func TestASlowClockIsSeenThoughEveryMirrorIsAsFarBehind(t *testing.T) {
 	if known.Bug(t, "KB3", "is locked to a round that is out") {
 		return
 	}
-	n := hourly()
-	out := must(serve(t, n, 6, sealedThrough(n, 3)).Latest(t.Context()))
-	if file, err := Lock(t.Context(), serve(t, n, 2, sealedThrough(n, 3)), 6, "ann", []byte("250")); err == nil {
-		t.Errorf("the bid of %s is locked to a round that is out", must(Unlock(out, "ann", file)))
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n := hourly()
+		out := must(serve(t, n, 6, sealedThrough(n, 3)).Latest(t.Context()))
+		if file, err := Lock(t.Context(), serve(t, n, 2, sealedThrough(n, 3)), 6, "ann", []byte("250")); err == nil {
+			t.Errorf("the bid of %s is locked to a round that is out", must(Unlock(out, "ann", file)))
+		}
+	})
 }
 
 func TestTheOnlyMirrorGetsNoBidWithRetiredKeys(t *testing.T) {
 	if known.Bug(t, "KB2", "the thief reads 250") {
 		return
 	}
-	thief := chaintest.New(3, 7, hourly().Params).DealOtherwise()
-	if file, err := Lock(t.Context(), serve(t, thief, 2, sealedThrough(thief, 6)), 24, "ann", []byte("250")); err == nil {
-		t.Errorf("the thief reads %s", must(Unlock(open(thief, 24), "ann", file)))
-	}
+	bubble.Test(t, func(t *testing.T) {
+		thief := chaintest.New(3, 7, hourly().Params).DealOtherwise()
+		if file, err := Lock(t.Context(), serve(t, thief, 2, sealedThrough(thief, 6)), 24, "ann", []byte("250")); err == nil {
+			t.Errorf("the thief reads %s", must(Unlock(open(thief, 24), "ann", file)))
+		}
+	})
 }
 
 func TestARecipientStandsAloneAndExpires(t *testing.T) {
@@ -233,21 +256,23 @@ func TestARecipientStandsAloneAndExpires(t *testing.T) {
 
 // The thief has the first committee's keys, and seals blocks of its own as if there had been no handover.
 func TestOneMirrorWithRetiredKeysGetsNoBid(t *testing.T) {
-	n := hourly()
-	thief := chaintest.New(3, 7, n.Params).DealOtherwise()
-	if thief.Hash() != n.Hash() {
-		t.Fatal("the thief is on another chain")
-	}
-	urls := []string{mirror(t, thief, 2, sealedThrough(thief, 6))}
-	for range 2 {
-		down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
-		t.Cleanup(down.Close)
-		urls = append(urls, down.URL)
-	}
-	c := must(client.New(must(beacon.ParseInfo(n.Info())), urls))
-	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second) // longer than a reader waits for a hearing
-	defer cancel()
-	if _, err := Lock(ctx, c, 24, "ann", []byte("250")); err == nil {
-		t.Error("the bid is locked to the thief's key")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n := hourly()
+		thief := chaintest.New(3, 7, n.Params).DealOtherwise()
+		if thief.Hash() != n.Hash() {
+			t.Fatal("the thief is on another chain")
+		}
+		urls := []string{mirror(t, thief, 2, sealedThrough(thief, 6))}
+		for range 2 {
+			down := bubble.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+			t.Cleanup(down.Close)
+			urls = append(urls, down.URL)
+		}
+		c := connect(must(beacon.ParseInfo(n.Info())), urls...)
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second) // longer than a reader waits for a hearing
+		defer cancel()
+		if _, err := Lock(ctx, c, 24, "ann", []byte("250")); err == nil {
+			t.Error("the bid is locked to the thief's key")
+		}
+	})
 }
