@@ -17,82 +17,91 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/bubble"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
 func TestALookUpFollowsADrawToItsRound(t *testing.T) {
-	s := start(t)
-	id := apitest.Claim("registered").ID(network.Hash())
-	address := s.URL + named + "/v1/draws/" + strings.ToLower(id.String())
-	look := func(status string, height uint64) {
-		t.Helper()
-		var doc struct {
-			Status string
-			Stamp  spec.Hex
+	bubble.Test(t, func(t *testing.T) {
+		s := start(t)
+		id := apitest.Claim("registered").ID(network.Hash())
+		address := s.URL + named + "/v1/draws/" + strings.ToLower(id.String())
+		look := func(status string, height uint64) {
+			t.Helper()
+			var doc struct {
+				Status string
+				Stamp  spec.Hex
+			}
+			a := get(address)
+			if err := json.Unmarshal(a.Body, &doc); err != nil || doc.Status != status || a.Header.Get("Cache-Control") != "no-cache" {
+				t.Fatalf("want %s, got %d %.200s", status, a.Status, a.Body)
+			}
+			if stamp, err := registry.VerifyStamp(network.Chain, id, doc.Stamp); err != nil || stamp.Height != height {
+				t.Fatalf("%s: %+v, %v", status, stamp, err)
+			}
 		}
-		a := get(address)
-		if err := json.Unmarshal(a.Body, &doc); err != nil || doc.Status != status || a.Header.Get("Cache-Control") != "no-cache" {
-			t.Fatalf("want %s, got %d %.200s", status, a.Status, a.Body)
+		expect(t, "with no block", get(address), 503, nil)
+		s.Seal(1)
+		look("pending", 1)
+		s.Seal(2) // the tip holds the claim now
+		look("pending", 2)
+		s.Behind.Store(true)
+		expect(t, "while catching up", get(address), 503, nil)
+		s.Seal(4)
+		look("registered", 3)
+		s.Open(9)
+		look("drawn", 3)
+		claim := chaintest.Must(draw.ParseClaim(beacon.Hash(network.Hash()), apitest.Claim("registered").Claim.Bytes()))
+		want := chaintest.Must(json.Marshal(claim.Outcome(beacon.Hash(round(9).Randomness), 9)))
+		if body := get(address).Body; !bytes.Contains(body, want) {
+			t.Errorf("%.300s lacks %s", body, want)
 		}
-		if stamp, err := registry.VerifyStamp(network.Chain, id, doc.Stamp); err != nil || stamp.Height != height {
-			t.Fatalf("%s: %+v, %v", status, stamp, err)
-		}
-	}
-	expect(t, "with no block", get(address), 503, nil)
-	s.Seal(1)
-	look("pending", 1)
-	s.Seal(2) // the tip holds the claim now
-	look("pending", 2)
-	s.Behind.Store(true)
-	expect(t, "while catching up", get(address), 503, nil)
-	s.Seal(4)
-	look("registered", 3)
-	s.Open(9)
-	look("drawn", 3)
-	claim := chaintest.Must(draw.ParseClaim(beacon.Hash(network.Hash()), apitest.Claim("registered").Claim.Bytes()))
-	want := chaintest.Must(json.Marshal(claim.Outcome(beacon.Hash(round(9).Randomness), 9)))
-	if body := get(address).Body; !bytes.Contains(body, want) {
-		t.Errorf("%.300s lacks %s", body, want)
-	}
+	})
 }
 
 func TestALookUpMayWaitForItsStamp(t *testing.T) {
-	s := start(t)
-	s.Seal(1)
-	address := fmt.Sprint(s.URL, "/v1/draws/", apitest.Claim("registered").ID(network.Hash()))
-	began := time.Now()
-	if a := get(address + "?wait=300ms"); !bytes.Contains(a.Body, []byte(`"pending"`)) || time.Since(began) < 300*time.Millisecond {
-		t.Fatalf("after %v: %d %.200s", time.Since(began), a.Status, a.Body)
-	}
-	answer := make(chan []byte)
-	go func() { answer <- get(address + "?wait=50s").Body }()
-	s.Seal(2)
-	get(address + "?wait=100ms")
-	s.Seal(3)
-	if body := <-answer; !bytes.Contains(body, []byte(`"registered"`)) || time.Since(began) > 40*time.Second {
-		t.Errorf("after %v: %.200s", time.Since(began), body)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		s := start(t)
+		s.Seal(1)
+		address := fmt.Sprint(s.URL, "/v1/draws/", apitest.Claim("registered").ID(network.Hash()))
+		began := time.Now()
+		if a := get(address + "?wait=300ms"); !bytes.Contains(a.Body, []byte(`"pending"`)) || time.Since(began) < 300*time.Millisecond {
+			t.Fatalf("after %v: %d %.200s", time.Since(began), a.Status, a.Body)
+		}
+		answer := make(chan []byte)
+		go func() { answer <- get(address + "?wait=50s").Body }()
+		s.Seal(2)
+		get(address + "?wait=100ms")
+		s.Seal(3)
+		if body := <-answer; !bytes.Contains(body, []byte(`"registered"`)) || time.Since(began) > 40*time.Second {
+			t.Errorf("after %v: %.200s", time.Since(began), body)
+		}
+	})
 }
 
 func TestAServerOnAnOldDiskDoesNotCallADrawPending(t *testing.T) {
-	path := fmt.Sprint("/v1/draws/", apitest.Claim("never sent").ID(network.Hash()))
-	for _, retired := range []bool{false, true} {
-		s := apitest.Start(t, func(c *api.Config) {
-			started := schedule.OfCommittee(network.CommitteeOfHeight(4)).Start(4) // which may have sealed block 3
-			c.Now, c.Retired = func() time.Time { return started }, retired
-		})
-		s.Seal(2)
-		expect(t, "without block 3", get(s.URL+path), map[bool]int{false: 503, true: 200}[retired], nil)
-		s.Seal(3)
-		expect(t, "with block 3", get(s.URL+path), 200, nil)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		path := fmt.Sprint("/v1/draws/", apitest.Claim("never sent").ID(network.Hash()))
+		for _, retired := range []bool{false, true} {
+			s := apitest.Start(t, func(c *api.Config) {
+				started := schedule.OfCommittee(network.CommitteeOfHeight(4)).Start(4) // which may have sealed block 3
+				c.Now, c.Retired = func() time.Time { return started }, retired
+			})
+			s.Seal(2)
+			expect(t, "without block 3", get(s.URL+path), map[bool]int{false: 503, true: 200}[retired], nil)
+			s.Seal(3)
+			expect(t, "with block 3", get(s.URL+path), 200, nil)
+		}
+	})
 }
 
 func TestALostBlockIsNotTakenForAnEmptyOne(t *testing.T) {
-	s := start(t)
-	s.Seal(4)
-	apitest.Damage(s.Dir, store.Claims, 3)
-	expect(t, "a look-up", get(fmt.Sprint(s.URL, "/v1/draws/", apitest.Claim("registered").ID(network.Hash()))), 503, nil)
+	bubble.Test(t, func(t *testing.T) {
+		s := start(t)
+		s.Seal(4)
+		apitest.Damage(s.Dir, store.Claims, 3)
+		expect(t, "a look-up", get(fmt.Sprint(s.URL, "/v1/draws/", apitest.Claim("registered").ID(network.Hash()))), 503, nil)
+	})
 }
 
 func TestOnlyAPostOfOneSignedClaimReachesThePool(t *testing.T) {
@@ -148,12 +157,14 @@ func TestThePageOfADrawDropsItsQuery(t *testing.T) {
 
 // The beacon has halted before the draw's round, and the server has started since that was due.
 func TestAServerThatStartsInAHaltGivesTheStampOfAnOverdueDraw(t *testing.T) {
-	s, _ := startAt(t, network.Due(20))
-	s.Seal(4)
-	s.Open(8)
-	s.SetClock(network.Due(20))
-	a := get(fmt.Sprint(s.URL, "/v1/draws/", apitest.Claim("registered").ID(network.Hash())))
-	if !bytes.Contains(a.Body, []byte(`"stamp"`)) {
-		t.Errorf("the stamp is withheld: %d %.100s", a.Status, a.Body)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		s, _ := startAt(t, network.Due(20))
+		s.Seal(4)
+		s.Open(8)
+		s.SetClock(network.Due(20))
+		a := get(fmt.Sprint(s.URL, "/v1/draws/", apitest.Claim("registered").ID(network.Hash())))
+		if !bytes.Contains(a.Body, []byte(`"stamp"`)) {
+			t.Errorf("the stamp is withheld: %d %.100s", a.Status, a.Body)
+		}
+	})
 }

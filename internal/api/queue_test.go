@@ -17,6 +17,7 @@ import (
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/testkit/bubble"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
@@ -36,7 +37,7 @@ func startServer(t *testing.T) *server {
 
 // serveJammable serves until the test ends. jam makes a queue refuse every job.
 func serveJammable(t *testing.T, s *server) (jam func(costClass), wantStatuses func(map[string]int)) {
-	l := chaintest.Must(net.Listen("tcp", "127.0.0.1:0"))
+	l := chaintest.Must(bubble.Listen("127.0.0.1:0"))
 	queues := newQueues(s.Limits)
 	var serving sync.WaitGroup
 	var jamming sync.RWMutex
@@ -57,7 +58,7 @@ func serveJammable(t *testing.T, s *server) (jam func(costClass), wantStatuses f
 	return jam, func(statuses map[string]int) {
 		t.Helper()
 		for path, want := range statuses {
-			response := chaintest.Must(http.Get("http://" + l.Addr().String() + "/v1/" + path))
+			response := chaintest.Must(bubble.Client.Get("http://" + l.Addr().String() + "/v1/" + path))
 			io.Copy(io.Discard, response.Body)
 			response.Body.Close()
 			if response.StatusCode != want {
@@ -69,21 +70,25 @@ func serveJammable(t *testing.T, s *server) (jam func(costClass), wantStatuses f
 
 // The queues are what readers can still fill.
 func TestAFullQueueDelaysNoRound(t *testing.T) {
-	jam, wantStatuses := serveJammable(t, startServer(t))
-	jam(costBulk)
-	jam(costRecord)
-	wantStatuses(map[string]int{
-		"rounds?from=1": 503, "history/seals/1/99": 503, "epochs/0/shares": 503,
-		"rounds/1": 200, "history/openings/1/99": 200, "history/seals/2/99": 200, "rounds/1/transcript": 200,
-		"epochs/0/seal": 200, "epochs/1/seal": 200, // clients accept no round without its seal
+	bubble.Test(t, func(t *testing.T) {
+		jam, wantStatuses := serveJammable(t, startServer(t))
+		jam(costBulk)
+		jam(costRecord)
+		wantStatuses(map[string]int{
+			"rounds?from=1": 503, "history/seals/1/99": 503, "epochs/0/shares": 503,
+			"rounds/1": 200, "history/openings/1/99": 200, "history/seals/2/99": 200, "rounds/1/transcript": 200,
+			"epochs/0/seal": 200, "epochs/1/seal": 200, // clients accept no round without its seal
+		})
 	})
 }
 
 func TestACachedTranscriptNeedsNoQueue(t *testing.T) {
-	jam, wantStatuses := serveJammable(t, startServer(t))
-	wantStatuses(map[string]int{"rounds/1/transcript": 200})
-	jam(costTranscript)
-	wantStatuses(map[string]int{"rounds/1/transcript": 200, "rounds/latest/transcript": 200})
+	bubble.Test(t, func(t *testing.T) {
+		jam, wantStatuses := serveJammable(t, startServer(t))
+		wantStatuses(map[string]int{"rounds/1/transcript": 200})
+		jam(costTranscript)
+		wantStatuses(map[string]int{"rounds/1/transcript": 200, "rounds/latest/transcript": 200})
+	})
 }
 
 // HeldSearches is a server with one old draw. A search may read 256 blocks, and here one is held up until Release is closed.
@@ -113,7 +118,7 @@ func holdSearches(t *testing.T, places int) *HeldSearches {
 	chaintest.Must(0, s.Store.PutOpenings(height, network.Open(height).Proof.Opening))
 	chaintest.Must(0, s.Store.PutSeals(network.Seal(height+registry.Window)))
 	s.Retired, s.Limits.Searches = true, places
-	l, queues := chaintest.Must(net.Listen("tcp", "127.0.0.1:0")), newQueues(s.Limits)
+	l, queues := chaintest.Must(bubble.Listen("127.0.0.1:0")), newQueues(s.Limits)
 	var holdUp sync.Once
 	arrived := make(chan struct{}, 1000)
 	searching, release := make(chan struct{}), make(chan struct{})
@@ -141,8 +146,8 @@ func holdSearches(t *testing.T, places int) *HeldSearches {
 
 // LookUp returns the status that a reader in some network gets.
 func (h *HeldSearches) LookUp(network byte, id registry.ID) int {
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, network, 1)}}
-	client := http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+	dial := bubble.DialFrom(net.IPv4(127, 1, network, 1))
+	client := http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
 	response, err := client.Get(h.URL + "/v1/draws/" + id.String())
 	if err != nil {
 		return 0 // as strangers do that are still waiting when the test ends
@@ -153,36 +158,38 @@ func (h *HeldSearches) LookUp(network byte, id registry.ID) int {
 
 // Strangers in 32 networks take every place.
 func TestAnOldDrawIsFoundThoughStrangersFillTheQueueForSearches(t *testing.T) {
-	var serving sync.WaitGroup
-	t.Cleanup(serving.Wait)
-	held := HoldSearches(t)
-	id, lookUp, release := held.ID, held.LookUp, held.Release
-	const networks, each = 32, 3
-	refused := make(chan int, networks*each)
-	for i := range byte(networks * each) {
-		unused := id
-		unused[len(id)-1] ^= 1 + i
-		serving.Go(func() { refused <- lookUp(i%networks, unused) })
-	}
-	for range networks*each - 16 {
-		<-refused
-	}
-	// Three readers ask, since the queue may take one for a stranger, with a chance of one in 2,000.
-	answers := make(chan int, 3)
-	for reader := range byte(cap(answers)) {
-		serving.Go(func() { answers <- lookUp(100+reader, id) })
-	}
-	for range cap(answers) {
-		select {
-		case <-refused: // a stranger has lost its place
-		case status := <-answers:
-			answers <- status
+	bubble.Test(t, func(t *testing.T) {
+		var serving sync.WaitGroup
+		t.Cleanup(serving.Wait)
+		held := HoldSearches(t)
+		id, lookUp, release := held.ID, held.LookUp, held.Release
+		const networks, each = 32, 3
+		refused := make(chan int, networks*each)
+		for i := range byte(networks * each) {
+			unused := id
+			unused[len(id)-1] ^= 1 + i
+			serving.Go(func() { refused <- lookUp(i%networks, unused) })
 		}
-	}
-	close(release)
-	if got := []int{<-answers, <-answers, <-answers}; !slices.Contains(got, http.StatusOK) {
-		t.Errorf("the readers got %v", got)
-	}
+		for range networks*each - 16 {
+			<-refused
+		}
+		// Three readers ask, since the queue may take one for a stranger, with a chance of one in 2,000.
+		answers := make(chan int, 3)
+		for reader := range byte(cap(answers)) {
+			serving.Go(func() { answers <- lookUp(100+reader, id) })
+		}
+		for range cap(answers) {
+			select {
+			case <-refused: // a stranger has lost its place
+			case status := <-answers:
+				answers <- status
+			}
+		}
+		close(release)
+		if got := []int{<-answers, <-answers, <-answers}; !slices.Contains(got, http.StatusOK) {
+			t.Errorf("the readers got %v", got)
+		}
+	})
 }
 
 // A stranger shares the reader's network, and asks both before and after it.
@@ -190,10 +197,12 @@ func TestAnOldDrawIsFoundThoughTheReadersOwnNetworkFloods(t *testing.T) {
 	if known.Bug(t, "RE3", "the reader got 503") {
 		return
 	}
-	// On busy cores the reader can reach the queue out of its turn, and be lucky.
-	for try := 0; try < 8 && !t.Failed(); try++ {
-		lookUpInAFlood(t)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		// On busy cores the reader can reach the queue out of its turn, and be lucky.
+		for try := 0; try < 8 && !t.Failed(); try++ {
+			lookUpInAFlood(t)
+		}
+	})
 }
 
 func lookUpInAFlood(t *testing.T) {
@@ -223,36 +232,38 @@ func lookUpInAFlood(t *testing.T) {
 
 // A dozen programs each look up eight old draws, while the worker waits for the end of a peak.
 func TestAMirrorLetsTheSearchesOfManyProgramsWait(t *testing.T) {
-	held := holdSearches(t, MirrorLimits().Searches)
-	statuses := make(chan int, 96)
-	for i := range byte(cap(statuses)) {
-		id := held.ID
-		id[len(id)-1] ^= i
-		go func() {
-			response, err := http.Get(held.URL + "/v1/draws/" + id.String())
-			if err != nil {
-				statuses <- 0
-				return
-			}
-			defer response.Body.Close()
-			if body, _ := io.ReadAll(response.Body); bytes.Contains(body, []byte("busy")) {
-				statuses <- 0
-				return
-			}
-			statuses <- response.StatusCode
-		}()
-	}
-	for range cap(statuses) {
-		<-held.Arrived
-	}
-	close(held.Release)
-	refused := 0
-	for range cap(statuses) {
-		if <-statuses == 0 {
-			refused++
+	bubble.Test(t, func(t *testing.T) {
+		held := holdSearches(t, MirrorLimits().Searches)
+		statuses := make(chan int, 96)
+		for i := range byte(cap(statuses)) {
+			id := held.ID
+			id[len(id)-1] ^= i
+			go func() {
+				response, err := bubble.Client.Get(held.URL + "/v1/draws/" + id.String())
+				if err != nil {
+					statuses <- 0
+					return
+				}
+				defer response.Body.Close()
+				if body, _ := io.ReadAll(response.Body); bytes.Contains(body, []byte("busy")) {
+					statuses <- 0
+					return
+				}
+				statuses <- response.StatusCode
+			}()
 		}
-	}
-	if refused > 0 {
-		t.Errorf("%d look-ups got no place", refused)
-	}
+		for range cap(statuses) {
+			<-held.Arrived
+		}
+		close(held.Release)
+		refused := 0
+		for range cap(statuses) {
+			if <-statuses == 0 {
+				refused++
+			}
+		}
+		if refused > 0 {
+			t.Errorf("%d look-ups got no place", refused)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/bubble"
 )
 
 // A block has 4 rounds. Tile 0 ends with a certificate of block 31, which block 32 picks, and that begins at round 125.
@@ -33,8 +34,10 @@ func TestACacheKeepsATileOnlyOnceNoResumeCanChangeIt(t *testing.T) {
 }
 
 func TestATileWithAHoleIsNotServed(t *testing.T) {
-	s := start(t)
-	s.Open(125)
-	apitest.Damage(s.Dir, store.Openings, 60)
-	expectLater(t, "the tile", get(s.URL+"/v1/tiles/0"), 503)
+	bubble.Test(t, func(t *testing.T) {
+		s := start(t)
+		s.Open(125)
+		apitest.Damage(s.Dir, store.Openings, 60)
+		expectLater(t, "the tile", get(s.URL+"/v1/tiles/0"), 503)
+	})
 }
