@@ -26,6 +26,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/testkit/bubble"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -82,7 +83,7 @@ func newBeacon(t *testing.T, adjust ...func(*machine)) (b *beacon, machines []*m
 func lastingAddress() string {
 	var host [3]byte
 	rand.Read(host[:])
-	l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+host[0]%200, host[1], 1+host[2]%200))
+	l, err := bubble.Listen(fmt.Sprintf("127.%d.%d.%d:0", 1+host[0]%200, host[1], 1+host[2]%200))
 	if err != nil {
 		return freeAddress()
 	}
@@ -117,7 +118,7 @@ func (m *machine) dial(ctx context.Context, name string) (net.Conn, error) {
 	m.mu.Lock()
 	address := m.addresses[name]
 	m.mu.Unlock()
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return bubble.Dial(ctx, "tcp", address)
 }
 
 func (m *machine) start() {
@@ -135,10 +136,18 @@ func (m *machine) start() {
 	}
 	go func() {
 		defer close(ended)
-		if err := member.Run(ctx, cfg); err != nil {
+		if err := run(ctx, cfg); err != nil {
 			m.t.Errorf("%s: %v", m.name, err)
 		}
 	}()
+}
+
+// run is [member.Run] on either clock.
+func run(ctx context.Context, cfg member.Config) error {
+	if bubble.Inside() {
+		return member.RunAsGuest(ctx, cfg, bubble.Listen)
+	}
+	return member.Run(ctx, cfg)
 }
 
 const patience = 90 * time.Second
@@ -153,7 +162,7 @@ func (b *beacon) until(what string, done func() bool) {
 }
 
 func (m *machine) get(path string) []byte {
-	r, err := http.Get("http://" + m.http + path)
+	r, err := bubble.Client.Get("http://" + m.http + path)
 	if err != nil {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/testkit/bubble"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -52,23 +53,25 @@ func (s slowDealer) Send(message wire.Message, to ...int) {
 }
 
 func TestACheatIsNamedAndTheProofsAreServed(t *testing.T) {
-	net := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli(), PeriodMS: 300, EpochsPerBlock: 1, LookaheadMS: 1000})
-	ctx, public := start(t, net, func(member int, out wire.Network) wire.Network {
-		return []wire.Network{cheat{out, net}, out, out, slowDealer{out}}[member]
-	})
+	bubble.Test(t, func(t *testing.T) {
+		net := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli(), PeriodMS: 300, EpochsPerBlock: 1, LookaheadMS: 1000})
+		ctx, public := start(t, net, func(member int, out wire.Network) wire.Network {
+			return []wire.Network{cheat{out, net}, out, out, slowDealer{out}}[member]
+		})
 
-	var r status.Report
-	for poll := time.Tick(100 * time.Millisecond); r.Members == nil || r.Members[0].State != status.Lying || len(r.Members[0].Evidence) < 2; <-poll {
-		r = chaintest.Must(status.Parse(await(ctx, t, "http://"+public[1]+"/v1/status")))
-	}
-	for _, name := range r.Members[0].Evidence {
-		if _, err := evidence.Verify(net.Chain, await(ctx, t, fmt.Sprintf("http://%s/v1/evidence/%s", public[1], name))); err != nil {
-			t.Error(err)
+		var r status.Report
+		for poll := time.Tick(100 * time.Millisecond); r.Members == nil || r.Members[0].State != status.Lying || len(r.Members[0].Evidence) < 2; <-poll {
+			r = chaintest.Must(status.Parse(await(ctx, t, "http://"+public[1]+"/v1/status")))
 		}
-	}
-	for _, m := range r.Members[1:] {
-		if m.State == status.Lying || m.Evidence != nil {
-			t.Errorf("an honest member is blamed: %+v", m)
+		for _, name := range r.Members[0].Evidence {
+			if _, err := evidence.Verify(net.Chain, await(ctx, t, fmt.Sprintf("http://%s/v1/evidence/%s", public[1], name))); err != nil {
+				t.Error(err)
+			}
 		}
-	}
+		for _, m := range r.Members[1:] {
+			if m.State == status.Lying || m.Evidence != nil {
+				t.Errorf("an honest member is blamed: %+v", m)
+			}
+		}
+	})
 }

@@ -19,8 +19,8 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/bubble"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // lineages answers each member's calls from a chain of its own, with one handover a page.
@@ -317,15 +317,17 @@ func TestAQuickThiefNeitherFoolsNorEndsAMember(t *testing.T) {
 
 // The server has the genesis's keys, and goes on with that committee's blocks. It answers before any peer.
 func TestARunningMemberHearsItsPeersBeforeItTakesAServersBlock(t *testing.T) {
-	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), EpochsPerBlock: 1, RoundsPerEpoch: 2}
-	truth, fork := chaintest.Changing(1, p), chaintest.New(1, 7, p)
-	address, stop := apitest.Live(fork, fork.RoundsThrough(7))
-	defer stop()
-	s := openAmong(t, truth, allShow(truth))
-	err := s.fetcher.CopyNewest(t.Context(), chaintest.Must(upstream.New(address)))
-	if s.store.Head().Certified > 0 {
-		t.Errorf("it stored the forged block of height %d (error: %v)", s.store.Head().Certified, err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), EpochsPerBlock: 1, RoundsPerEpoch: 2}
+		truth, fork := chaintest.Changing(1, p), chaintest.New(1, 7, p)
+		address, stop := apitest.Live(fork, fork.RoundsThrough(7))
+		defer stop()
+		s := openAmong(t, truth, allShow(truth))
+		err := s.fetcher.CopyNewest(t.Context(), apitest.Upstream(address))
+		if s.store.Head().Certified > 0 {
+			t.Errorf("it stored the forged block of height %d (error: %v)", s.store.Head().Certified, err)
+		}
+	})
 }
 
 // heardAmong has a member of seven, of which two may collude, hold hearings with a short list of peers. The list names

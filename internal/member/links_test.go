@@ -16,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/bubble"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -63,7 +64,7 @@ func linkPair(t *testing.T) *pair {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
-		if err := member.Run(t.Context(), cfg); err != nil {
+		if err := run(t.Context(), cfg); err != nil {
 			panic(err)
 		}
 	})
@@ -72,12 +73,12 @@ func linkPair(t *testing.T) *pair {
 	p.peer = chaintest.Must(mesh.New(mesh.Config{
 		Chain: chain.Chain, Self: peer, Key: chain.Keys[peer].Link, MaxBulkMessage: 1 << 20, Log: quiet,
 		Linked: func(context.Context, int) {}, Answer: func([]byte) []byte { return nil },
-		Listener: chaintest.Must(net.Listen("tcp", "127.0.0.1:0")),
+		Listener: chaintest.Must(bubble.Listen("127.0.0.1:0")),
 		Dial: func(_ context.Context, to int) (net.Conn, error) {
 			if to != self {
 				return nil, net.ErrClosed
 			}
-			return net.Dial("tcp", address)
+			return bubble.Dial(t.Context(), "tcp", address)
 		},
 		Deliver: func(_ context.Context, _ int, lane mesh.Lane, data []byte) error {
 			p.arrived <- received{Message: chaintest.Must(wire.Parse(data)), lane: lane}
@@ -131,117 +132,129 @@ func TestSharesTakeTheFastLane(t *testing.T) {
 
 // Only a least time is asked for, so a busy machine cannot fail this.
 func TestLargeMessagesArePacedByTheUplink(t *testing.T) {
-	const size, lastTurn = 40_000, 16 << 10
-	p := linkPair(t)
-	for _, kind := range largeKinds {
-		start := time.Now()
-		p.out.Send(filled(kind, size), peer)
-		p.next(p.arrived)
-		if took := time.Since(start); took.Seconds() < (size-lastTurn)/pacedSpeed {
-			t.Errorf("a %T of %d bytes took only %v", kind, size, took)
+	bubble.Test(t, func(t *testing.T) {
+		const size, lastTurn = 40_000, 16 << 10
+		p := linkPair(t)
+		for _, kind := range largeKinds {
+			start := time.Now()
+			p.out.Send(filled(kind, size), peer)
+			p.next(p.arrived)
+			if took := time.Since(start); took.Seconds() < (size-lastTurn)/pacedSpeed {
+				t.Errorf("a %T of %d bytes took only %v", kind, size, took)
+			}
 		}
-	}
+	})
 }
 
 func TestABlockThatIsStillQueuedIsNotQueuedAgain(t *testing.T) {
-	p := linkPair(t)
-	block, last := filled(&wire.Block{}, 70_000), filled(&wire.Block{}, 1)
-	for _, m := range []wire.Message{block, block, last} {
-		p.out.Send(m, peer)
-	}
-	p.next(p.arrived)
-	if !reflect.DeepEqual(p.next(p.arrived).Message, last) {
-		t.Error("it came twice")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		p := linkPair(t)
+		block, last := filled(&wire.Block{}, 70_000), filled(&wire.Block{}, 1)
+		for _, m := range []wire.Message{block, block, last} {
+			p.out.Send(m, peer)
+		}
+		p.next(p.arrived)
+		if !reflect.DeepEqual(p.next(p.arrived).Message, last) {
+			t.Error("it came twice")
+		}
+	})
 }
 
 func TestAMessageOnTheWrongLaneIsRefused(t *testing.T) {
-	p := linkPair(t)
-	p.peer.Send(mesh.Bulk, self, wire.Encode(&wire.RevealedShares{}))
-	p.peer.Send(mesh.Bulk, self, wire.Encode(&wire.Openings{}))
-	if m, ok := p.next(p.received).Message.(*wire.RevealedShares); ok {
-		t.Errorf("%+v was delivered", m)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		p := linkPair(t)
+		p.peer.Send(mesh.Bulk, self, wire.Encode(&wire.RevealedShares{}))
+		p.peer.Send(mesh.Bulk, self, wire.Encode(&wire.Openings{}))
+		if m, ok := p.next(p.received).Message.(*wire.RevealedShares); ok {
+			t.Errorf("%+v was delivered", m)
+		}
+	})
 }
 
 func TestAQuestionIsDroppedUnlessItsAnswerHasRoom(t *testing.T) {
-	p := linkPair(t)
-	question := &wire.WantHistory{}
-	ask := func() { p.peer.Send(member.LaneOf(question), self, wire.Encode(question)) }
-	ask()
-	early, waiting := p.next(p.received), inbox.New(account.Rest)
-	waiting.Put(early.ctx, peer, early.Message, 1)
+	bubble.Test(t, func(t *testing.T) {
+		p := linkPair(t)
+		question := &wire.WantHistory{}
+		ask := func() { p.peer.Send(member.LaneOf(question), self, wire.Encode(question)) }
+		ask()
+		early, waiting := p.next(p.received), inbox.New(account.Rest)
+		waiting.Put(early.ctx, peer, early.Message, 1)
 
-	for range 3 {
-		p.out.Send(filled(&wire.History{}, 1<<20-1000), peer)
-	}
-	_ = waiting.Handle(<-waiting.C, func(int, wire.Message) error {
-		t.Error("a question that was waiting was handled")
-		return nil
+		for range 3 {
+			p.out.Send(filled(&wire.History{}, 1<<20-1000), peer)
+		}
+		_ = waiting.Handle(<-waiting.C, func(int, wire.Message) error {
+			t.Error("a question that was waiting was handled")
+			return nil
+		})
+		ask()
+		p.peer.Send(member.LaneOf(question), self, wire.Encode(&wire.Openings{}))
+		if _, ok := p.next(p.received).Message.(*wire.WantHistory); ok {
+			t.Error("a new question was delivered")
+		}
 	})
-	ask()
-	p.peer.Send(member.LaneOf(question), self, wire.Encode(&wire.Openings{}))
-	if _, ok := p.next(p.received).Message.(*wire.WantHistory); ok {
-		t.Error("a new question was delivered")
-	}
 }
 
 // A false claim of a height is enough to be asked for a block, so being asked must not earn the bytes of one.
 func TestMessagesComeWithTheSendersAccountAndQuestionsAddNothingToIt(t *testing.T) {
-	p := linkPair(t)
-	p.peer.Send(mesh.Bulk, self, wire.Encode(&wire.HeightClaim{Certified: 1000}))
-	sender := account.From(p.next(p.received).ctx)
-	if sender == nil {
-		t.Fatal("the message was free")
-	}
-	sender.Bulk.Bytes.Suspend(time.Hour)
-	for range 200 {
-		p.out.Send(&wire.WantHistory{First: 1000, End: 1001}, peer)
-	}
-	if sender.Bulk.Bytes.Overdrawn() < 59*time.Minute {
-		t.Error("it may send more now")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		p := linkPair(t)
+		p.peer.Send(mesh.Bulk, self, wire.Encode(&wire.HeightClaim{Certified: 1000}))
+		sender := account.From(p.next(p.received).ctx)
+		if sender == nil {
+			t.Fatal("the message was free")
+		}
+		sender.Bulk.Bytes.Suspend(time.Hour)
+		for range 200 {
+			p.out.Send(&wire.WantHistory{First: 1000, End: 1001}, peer)
+		}
+		if sender.Bulk.Bytes.Overdrawn() < 59*time.Minute {
+			t.Error("it may send more now")
+		}
+	})
 }
 
 // A member that has restarted knows nobody's address, so a flood of strangers can keep out all who dial it.
 // The others still know its own, and would let it in.
 func TestTheLastMemberLinksThoughItAdmitsNobody(t *testing.T) {
-	chain, quiet := chaintest.New(1, 4, spec.Params{}), slog.New(slog.DiscardHandler)
-	addresses, linked := make(chan string, 1), make(chan struct{}, 1)
-	address := sync.OnceValue(func() string { return <-addresses })
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	for _, number := range []int{peer, self} {
-		cfg := member.Config{
-			Chain: chain.AtGenesis(), Keys: chain.Keys[number], Record: filepath.Join(t.TempDir(), "record"), Dir: t.TempDir(),
-			Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", Log: quiet,
-			Dial: func(_ context.Context, name string) (net.Conn, error) {
-				if name != chain.Members[peer].Name {
-					return nil, net.ErrClosed
-				}
-				return net.Dial("tcp", address())
-			},
-		}
-		if number == peer {
-			cfg.Accepting = func(l net.Listener) net.Listener { addresses <- l.Addr().String(); return l }
-			cfg.Links = func(out wire.Network, _ member.Receiver) (wire.Network, member.Receiver) {
-				return out, func(context.Context, int, wire.Message, int) {
-					select {
-					case linked <- struct{}{}:
-					default:
+	bubble.Test(t, func(t *testing.T) {
+		chain, quiet := chaintest.New(1, 4, spec.Params{}), slog.New(slog.DiscardHandler)
+		addresses, linked := make(chan string, 1), make(chan struct{}, 1)
+		address := sync.OnceValue(func() string { return <-addresses })
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		for _, number := range []int{peer, self} {
+			cfg := member.Config{
+				Chain: chain.AtGenesis(), Keys: chain.Keys[number], Record: filepath.Join(t.TempDir(), "record"), Dir: t.TempDir(),
+				Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", Log: quiet,
+				Dial: func(_ context.Context, name string) (net.Conn, error) {
+					if name != chain.Members[peer].Name {
+						return nil, net.ErrClosed
+					}
+					return bubble.Dial(t.Context(), "tcp", address())
+				},
+			}
+			if number == peer {
+				cfg.Accepting = func(l net.Listener) net.Listener { addresses <- l.Addr().String(); return l }
+				cfg.Links = func(out wire.Network, _ member.Receiver) (wire.Network, member.Receiver) {
+					return out, func(context.Context, int, wire.Message, int) {
+						select {
+						case linked <- struct{}{}:
+						default:
+						}
 					}
 				}
 			}
+			running.Go(func() {
+				if err := run(t.Context(), cfg); err != nil {
+					panic(err)
+				}
+			})
 		}
-		running.Go(func() {
-			if err := member.Run(t.Context(), cfg); err != nil {
-				panic(err)
-			}
-		})
-	}
-	select {
-	case <-linked:
-	case <-time.After(20 * time.Second):
-		t.Error("it did not dial")
-	}
+		select {
+		case <-linked:
+		case <-time.After(20 * time.Second):
+			t.Error("it did not dial")
+		}
+	})
 }

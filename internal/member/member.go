@@ -81,6 +81,27 @@ type Receiver func(ctx context.Context, from int, m wire.Message, size int)
 // It waits for a file that cannot be read. After any other error the
 // process should exit: starting again is the recovery.
 func Run(ctx context.Context, cfg Config) error {
+	listen := func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+	return process{listen, tuneProcess}.run(ctx, cfg)
+}
+
+// A process is what a member shares with the program that it runs in.
+type process struct {
+	listen func(address string) (net.Listener, error)
+	tune   func(context.Context, *member, *errgroup.Group) (undo func())
+}
+
+// tuneProcess keeps the collector and work of low priority away from the due times.
+func tuneProcess(ctx context.Context, m *member, g *errgroup.Group) (undo func()) {
+	offpeak.LoosenSleeps()
+	g.Go(func() error { offpeak.BoundGarbage(ctx, m.Chain.Params, m.Now, m.reveal.Next); return nil })
+	g.Go(func() error { offpeak.CollectGarbage(ctx, m.Chain.Params, m.Now); return nil })
+	return background.SetPause(func() time.Duration {
+		return max(m.reveal.Hurry(), offpeak.Pause(m.Chain.Params, m.Now(), m.reveal.Next()))
+	})
+}
+
+func (p process) run(ctx context.Context, cfg Config) error {
 	return durable.Await(ctx, cfg.Log, func() error {
 		links := newLinks()
 		services, err := OpenServices(cfg, links)
@@ -88,7 +109,7 @@ func Run(ctx context.Context, cfg Config) error {
 			return err
 		}
 		m := &member{services, links}
-		return errors.Join(m.run(ctx), services.Close())
+		return errors.Join(m.run(ctx, p), services.Close())
 	})
 }
 
@@ -98,7 +119,7 @@ type member struct {
 	*links
 }
 
-func (m *member) run(ctx context.Context) error {
+func (m *member) run(ctx context.Context, p process) error {
 	if err := m.openAddresses(); err != nil {
 		return err
 	}
@@ -107,7 +128,7 @@ func (m *member) run(ctx context.Context) error {
 		if address == "" && i >= 2 {
 			continue
 		}
-		l, err := net.Listen("tcp", address)
+		l, err := p.listen(address)
 		if err != nil {
 			return fmt.Errorf("%w; choose another address, or stop what holds this one", err)
 		}
@@ -128,17 +149,12 @@ func (m *member) run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	g, ctx := errgroup.WithContext(ctx)
-	offpeak.LoosenSleeps()
-	defer background.SetPause(func() time.Duration {
-		return max(m.reveal.Hurry(), offpeak.Pause(m.Chain.Params, m.Now(), m.reveal.Next()))
-	})()
+	defer p.tune(ctx, m, g)()
 	g.Go(func() error { m.mesh.Run(ctx); return nil })
 	g.Go(func() error {
 		defer stop()
 		return m.Services.Run(ctx)
 	})
-	g.Go(func() error { offpeak.BoundGarbage(ctx, m.Chain.Params, m.Now, m.reveal.Next); return nil })
-	g.Go(func() error { offpeak.CollectGarbage(ctx, m.Chain.Params, m.Now); return nil })
 	g.Go(func() error {
 		return api.Serve(ctx, api.Config{
 			Chain: m.Chain, Store: m.store, Pool: m.pool, Listener: public, Log: m.Log, Registry: registry,
