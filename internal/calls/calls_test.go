@@ -170,6 +170,22 @@ func TestBadRequestsAreToldWhy(t *testing.T) {
 	})
 }
 
+// The other tests have no sockets. This chain halted long ago, so it cannot be late.
+func TestACallGoesOverSocketsAtBothEnds(t *testing.T) {
+	network := chaintest.New(1, 4, spec.Params{RoundsPerEpoch: 2})
+	url, stop := apitest.Live(network, 3)
+	t.Cleanup(stop)
+	l, server := must(Listen("127.0.0.1:0")), New(must(client.New(network.Reader(), []string{url})), nil, nil)
+	apitest.Background(t, func(ctx context.Context) error { return server.Serve(ctx, l) })
+	response := must(http.Post("http://"+l.Addr().String()+"/round", "application/json", strings.NewReader(`{"round":2}`)))
+	defer response.Body.Close()
+	var answer object
+	must(0, json.NewDecoder(response.Body).Decode(&answer))
+	if answer["randomness"] != network.Open(2).Randomness.String() {
+		t.Errorf("%d %v", response.StatusCode, answer)
+	}
+}
+
 type slowLink struct {
 	http.RoundTripper
 	delay time.Duration
