@@ -44,7 +44,7 @@ func (w *way) change(e *end, closed bool, deadline time.Time) {
 		e.timer.Stop()
 	}
 	e.closed, e.deadline = e.closed || closed, deadline
-	if !e.closed && !deadline.IsZero() {
+	if e.err() == nil && !deadline.IsZero() {
 		// On a real clock too, whoever is woken finds that the deadline has passed.
 		e.timer = time.AfterFunc(time.Until(deadline.Add(time.Nanosecond)), func() {
 			w.Lock()
