@@ -10,7 +10,6 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
-	"tallyglass.example/tallyglass/internal/testkit/bubble"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -53,25 +52,23 @@ func TestOneAddressCannotHoldEveryConnection(t *testing.T) {
 }
 
 func TestAFullMirrorReplacesAnIdleConnection(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		s := start(t, func(c *api.Config) { c.Limits.Connections, c.Limits.IdleWhenFull = 2, c.Limits.IdleWhenFull/1000 })
-		s.Open(1)
-		waiter, idle := dial(t, s.URL), dial(t, s.URL)
-		for _, c := range []net.Conn{waiter, idle} {
-			request(c, "/v1/rounds/1")
-			expect(t, "at first", answer(c), 200, nil)
-		}
-		request(waiter, "/v1/rounds/2?wait=60s")
-		s.await("waiting", 1)
-		apitest.Eventually(t, "a newcomer is let in", func() bool {
-			newcomer := dial(t, s.URL)
-			request(newcomer, "/v1/rounds/1")
-			return answer(newcomer).Status == 200
-		})
-		s.Open(2)
-		expect(t, "the waiter", answer(waiter), 200, round(2).JSON())
-		if _, err := io.Copy(io.Discard, idle); err != nil {
-			t.Errorf("the idle connection was not closed: %v", err)
-		}
+	s := start(t, func(c *api.Config) { c.Limits.Connections, c.Limits.IdleWhenFull = 2, c.Limits.IdleWhenFull/1000 })
+	s.Open(1)
+	waiter, idle := dial(t, s.URL), dial(t, s.URL)
+	for _, c := range []net.Conn{waiter, idle} {
+		request(c, "/v1/rounds/1")
+		expect(t, "at first", answer(c), 200, nil)
+	}
+	request(waiter, "/v1/rounds/2?wait=60s")
+	s.await("waiting", 1)
+	apitest.Eventually(t, "a newcomer is let in", func() bool {
+		newcomer := dial(t, s.URL)
+		request(newcomer, "/v1/rounds/1")
+		return answer(newcomer).Status == 200
 	})
+	s.Open(2)
+	expect(t, "the waiter", answer(waiter), 200, round(2).JSON())
+	if _, err := io.Copy(io.Discard, idle); err != nil {
+		t.Errorf("the idle connection was not closed: %v", err)
+	}
 }

@@ -27,6 +27,7 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
+// The tests of connections and streams stay on sockets, since only those reach the poller that serves on Linux.
 func dial(t testing.TB, url string) net.Conn {
 	c := chaintest.Must(bubble.Dial(t.Context(), "tcp", strings.TrimPrefix(url, "http://")))
 	t.Cleanup(func() { c.Close() })
@@ -52,23 +53,21 @@ func expectLater(t *testing.T, what string, a apitest.Answer, status int) {
 }
 
 func TestConnectionsAreBoundedAndMirrorsStillGetIn(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		for status, limit := range map[int]func(*api.Limits){
-			503: func(l *api.Limits) { l.Connections = 3 },
-			429: func(l *api.Limits) { l.PerAddress = 3 },
-		} {
-			reserved := apitest.Listen()
-			s := start(t, func(c *api.Config) { limit(&c.Limits); c.Reserved = reserved })
-			s.Open(1)
-			first, _, _ := dial(t, s.URL), dial(t, s.URL), dial(t, s.URL)
-			s.await("connections", 3)
-			expectLater(t, "one more", get(s.URL+"/v1/rounds/1"), status)
-			first.Close()
-			s.await("connections", 2)
-			expect(t, "after one has left", get(s.URL+"/v1/rounds/1"), 200, nil)
-			expect(t, "the reserved way in", get("http://"+reserved.Addr().String()+"/v1/rounds/1"), 200, nil)
-		}
-	})
+	for status, limit := range map[int]func(*api.Limits){
+		503: func(l *api.Limits) { l.Connections = 3 },
+		429: func(l *api.Limits) { l.PerAddress = 3 },
+	} {
+		reserved := apitest.Listen()
+		s := start(t, func(c *api.Config) { limit(&c.Limits); c.Reserved = reserved })
+		s.Open(1)
+		first, _, _ := dial(t, s.URL), dial(t, s.URL), dial(t, s.URL)
+		s.await("connections", 3)
+		expectLater(t, "one more", get(s.URL+"/v1/rounds/1"), status)
+		first.Close()
+		s.await("connections", 2)
+		expect(t, "after one has left", get(s.URL+"/v1/rounds/1"), 200, nil)
+		expect(t, "the reserved way in", get("http://"+reserved.Addr().String()+"/v1/rounds/1"), 200, nil)
+	}
 }
 
 func TestAClientThatHangsUpFreesItsPlace(t *testing.T) {
@@ -92,46 +91,40 @@ func TestAClientThatHangsUpFreesItsPlace(t *testing.T) {
 }
 
 func TestAFloodIsSlowedAndMirrorsAreNot(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		reserved := apitest.Listen()
-		s := start(t, func(c *api.Config) { c.Limits.Rate, c.Reserved = 2, reserved })
-		s.Open(1)
-		var a apitest.Answer
-		for i := 0; i < 100 && a.Status != 429; i++ {
-			a = get(s.URL + "/v1/rounds/1")
-		}
-		expectLater(t, "the flood", a, 429)
-		for range 20 {
-			expect(t, "the reserved way in", get("http://"+reserved.Addr().String()+"/v1/rounds/1"), 200, nil)
-		}
-	})
+	reserved := apitest.Listen()
+	s := start(t, func(c *api.Config) { c.Limits.Rate, c.Reserved = 2, reserved })
+	s.Open(1)
+	var a apitest.Answer
+	for i := 0; i < 100 && a.Status != 429; i++ {
+		a = get(s.URL + "/v1/rounds/1")
+	}
+	expectLater(t, "the flood", a, 429)
+	for range 20 {
+		expect(t, "the reserved way in", get("http://"+reserved.Addr().String()+"/v1/rounds/1"), 200, nil)
+	}
 }
 
 // The stranger's replay is slowed to the rate, and so keeps it spent for 40 s.
 func TestWhatAMirrorNeedsToKeepUpIsServedThoughTheRateIsSpent(t *testing.T) {
 	t.Parallel()
-	bubble.Test(t, func(t *testing.T) {
-		s := start(t, func(c *api.Config) { c.Limits.Rate = 1 })
-		s.Open(40)
-		go io.Copy(io.Discard, newStreamer(t, s.URL).open("from=1", "1.1").body)
-		for _, path := range []string{"history/openings/40/105", "history/seals/1/3", "history/shares/1/2"} {
-			apitest.Eventually(t, path+" is refused", func() bool { return get(s.URL+"/v1/"+path).Status == 429 })
-		}
-		vital := []string{"history/openings/40/104", "history/seals/1/2", "rounds/latest", "lineage?from=1&changes=true"}
-		for _, path := range vital {
-			expect(t, path, get(s.URL+"/v1/"+path), 200, nil)
-		}
-	})
+	s := start(t, func(c *api.Config) { c.Limits.Rate = 1 })
+	s.Open(40)
+	go io.Copy(io.Discard, newStreamer(t, s.URL).open("from=1", "1.1").body)
+	for _, path := range []string{"history/openings/40/105", "history/seals/1/3", "history/shares/1/2"} {
+		apitest.Eventually(t, path+" is refused", func() bool { return get(s.URL+"/v1/"+path).Status == 429 })
+	}
+	vital := []string{"history/openings/40/104", "history/seals/1/2", "rounds/latest", "lineage?from=1&changes=true"}
+	for _, path := range vital {
+		expect(t, path, get(s.URL+"/v1/"+path), 200, nil)
+	}
 }
 
 func TestASlowSenderIsCutOff(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		s := start(t, func(c *api.Config) { c.Limits.ReadTimeout = 50 * time.Millisecond })
-		c := dial(t, s.URL)
-		fmt.Fprint(c, "GET /v1/info HTTP/1.1\r\nHo")
-		expect(t, "half a request", answer(c), 408, nil)
-		s.await("connections", 0)
-	})
+	s := start(t, func(c *api.Config) { c.Limits.ReadTimeout = 50 * time.Millisecond })
+	c := dial(t, s.URL)
+	fmt.Fprint(c, "GET /v1/info HTTP/1.1\r\nHo")
+	expect(t, "half a request", answer(c), 408, nil)
+	s.await("connections", 0)
 }
 
 // pipes are connections that hold only a few writes, so a reader that never
@@ -297,51 +290,45 @@ func TestACrowdGetsEachRoundOnce(t *testing.T) {
 }
 
 func TestWhatAMirrorNeedsToKeepUpIsServedThoughEveryPlaceIsTaken(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		s := start(t, func(c *api.Config) { c.Limits = api.MemberLimits(); c.Limits.Connections = 1 })
-		s.Open(2)
-		request(dial(t, s.URL), "/v1/rounds/3?wait=60s")
-		s.await("waiting", 1)
-		s.wantStatus(200, "/v1/history/openings/2/66?wait=10s", "/v1/history/seals/1/2", "/v1/rounds/latest", "/v1/lineage")
-		s.wantStatus(404, "/v1/history/openings/3/67?wait=60s") // at once, since a visit may not stay
-		s.wantStatus(503, "/v1/rounds/1", "/v1/history/shares/1/2")
-	})
+	s := start(t, func(c *api.Config) { c.Limits = api.MemberLimits(); c.Limits.Connections = 1 })
+	s.Open(2)
+	request(dial(t, s.URL), "/v1/rounds/3?wait=60s")
+	s.await("waiting", 1)
+	s.wantStatus(200, "/v1/history/openings/2/66?wait=10s", "/v1/history/seals/1/2", "/v1/rounds/latest", "/v1/lineage")
+	s.wantStatus(404, "/v1/history/openings/3/67?wait=60s") // at once, since a visit may not stay
+	s.wantStatus(503, "/v1/rounds/1", "/v1/history/shares/1/2")
 }
 
 func TestAMirrorThatIsSeveralHandoversBehindGetsThemThoughTheRateIsSpent(t *testing.T) {
 	t.Parallel()
-	bubble.Test(t, func(t *testing.T) {
-		changing := chaintest.Changing(1, network.Params)
-		s := start(t, func(c *api.Config) { c.Chain, c.Limits.Rate = changing.Chain, 1 })
-		s.Open(40)
-		go io.Copy(io.Discard, newStreamer(t, s.URL).open("from=1", "1.1").body)
-		apitest.Eventually(t, "the rate is spent", func() bool { return get(s.URL+"/v1/info").Status == 429 })
-		var got []*spec.Handover
-		err := spec.ReadLineage(1, func(from uint64) ([]byte, error) {
-			return get(fmt.Sprint(s.URL, "/v1/lineage?changes=true&from=", from)).Body, nil
-		}, func(page *spec.Lineage) error {
-			got = append(got, page.Handovers...)
-			return nil
-		})
-		if err != nil || len(got) != 3 {
-			t.Errorf("it got %d of 3 handovers: %v", len(got), err)
-		}
+	changing := chaintest.Changing(1, network.Params)
+	s := start(t, func(c *api.Config) { c.Chain, c.Limits.Rate = changing.Chain, 1 })
+	s.Open(40)
+	go io.Copy(io.Discard, newStreamer(t, s.URL).open("from=1", "1.1").body)
+	apitest.Eventually(t, "the rate is spent", func() bool { return get(s.URL+"/v1/info").Status == 429 })
+	var got []*spec.Handover
+	err := spec.ReadLineage(1, func(from uint64) ([]byte, error) {
+		return get(fmt.Sprint(s.URL, "/v1/lineage?changes=true&from=", from)).Body, nil
+	}, func(page *spec.Lineage) error {
+		got = append(got, page.Handovers...)
+		return nil
 	})
+	if err != nil || len(got) != 3 {
+		t.Errorf("it got %d of 3 handovers: %v", len(got), err)
+	}
 }
 
 // Each header that is parsed takes 64 bytes or more for as long as its request waits.
 func TestARequestOfManyShortHeadersIsRefused(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		s := start(t)
-		for headers, status := range map[string]int{
-			strings.Repeat("a:\r\n", 1000):                     431,
-			"Trailer: " + strings.Repeat("a,", 1000) + "a\r\n": 431,
-			"a:" + strings.Repeat("b", 3900) + "\r\n":          200,
-			strings.Repeat("a: b, c\r\n", 50):                  200,
-		} {
-			c := dial(t, s.URL)
-			fmt.Fprintf(c, "GET /v1/info HTTP/1.1\r\nHost: x\r\n%s\r\n", headers)
-			expect(t, headers[:20], answer(c), status, nil)
-		}
-	})
+	s := start(t)
+	for headers, status := range map[string]int{
+		strings.Repeat("a:\r\n", 1000):                     431,
+		"Trailer: " + strings.Repeat("a,", 1000) + "a\r\n": 431,
+		"a:" + strings.Repeat("b", 3900) + "\r\n":          200,
+		strings.Repeat("a: b, c\r\n", 50):                  200,
+	} {
+		c := dial(t, s.URL)
+		fmt.Fprintf(c, "GET /v1/info HTTP/1.1\r\nHost: x\r\n%s\r\n", headers)
+		expect(t, headers[:20], answer(c), status, nil)
+	}
 }

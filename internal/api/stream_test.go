@@ -14,7 +14,6 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/internal/testkit/bubble"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -87,43 +86,39 @@ func TestACountedStreamEndsAndLeavesItsConnectionOpen(t *testing.T) {
 }
 
 func TestAStreamWithNoRoundHasAHeartbeatUnlessItsServerIsBehind(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		s := start(t, period(40*time.Millisecond))
-		s.Open(2)
-		c, began := newStreamer(t, s.URL), time.Now()
-		c.open("count=3", "1.1").wantRest(event(2) + heartbeat + heartbeat)
-		if took := time.Since(began); took < 100*time.Millisecond || took >= 30*time.Second {
-			t.Errorf("two heartbeats took %v", took)
-		}
-		c.open("from=3&count=1000000", "1.1")
-		s.Behind.Store(true)
-		if rest, err := io.ReadAll(c.body); err != nil || strings.ReplaceAll(string(rest), heartbeat, "") != "" {
-			t.Errorf("the stream ended with %q and %v", rest, err)
-		}
-		expect(t, "a stream of stored rounds", get(s.URL+"/v1/stream?from=1&count=1"), 503, nil)
-		s.Behind.Store(false)
-		c.open("count=1", "1.1").wantRest(event(2))
-	})
+	s := start(t, period(40*time.Millisecond))
+	s.Open(2)
+	c, began := newStreamer(t, s.URL), time.Now()
+	c.open("count=3", "1.1").wantRest(event(2) + heartbeat + heartbeat)
+	if took := time.Since(began); took < 100*time.Millisecond || took >= 30*time.Second {
+		t.Errorf("two heartbeats took %v", took)
+	}
+	c.open("from=3&count=1000000", "1.1")
+	s.Behind.Store(true)
+	if rest, err := io.ReadAll(c.body); err != nil || strings.ReplaceAll(string(rest), heartbeat, "") != "" {
+		t.Errorf("the stream ended with %q and %v", rest, err)
+	}
+	expect(t, "a stream of stored rounds", get(s.URL+"/v1/stream?from=1&count=1"), 503, nil)
+	s.Behind.Store(false)
+	c.open("count=1", "1.1").wantRest(event(2))
 }
 
 // A slow machine can only make these streams later.
 func TestSecondAndFurtherStreamsAreWrittenToLater(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		for role, least := range map[string]time.Duration{"second": 120 * time.Millisecond, "further": 200 * time.Millisecond} {
-			s := start(t, period(time.Minute))
-			s.Open(1)
-			later := newStreamer(t, s.URL).open("from=2&count=1&role="+role, "1.1")
-			s.await("waiting", 1)
-			began := time.Now()
-			s.Open(2)
-			later.wantRest(event(2))
-			if took := time.Since(began); took < least {
-				t.Errorf("a %s stream had the round after %v", role, took)
-			}
-			expect(t, "another role", get(s.URL+"/v1/stream?role=third"), 400, nil)
-			expect(t, "no events", get(s.URL+"/v1/stream?count=0"), 400, nil)
+	for role, least := range map[string]time.Duration{"second": 120 * time.Millisecond, "further": 200 * time.Millisecond} {
+		s := start(t, period(time.Minute))
+		s.Open(1)
+		later := newStreamer(t, s.URL).open("from=2&count=1&role="+role, "1.1")
+		s.await("waiting", 1)
+		began := time.Now()
+		s.Open(2)
+		later.wantRest(event(2))
+		if took := time.Since(began); took < least {
+			t.Errorf("a %s stream had the round after %v", role, took)
 		}
-	})
+		expect(t, "another role", get(s.URL+"/v1/stream?role=third"), 400, nil)
+		expect(t, "no events", get(s.URL+"/v1/stream?count=0"), 400, nil)
+	}
 }
 
 // A pausedReader is a connection whose write of one event times out, as if its reader woke only after that.
@@ -150,16 +145,14 @@ func (l pausedReaders) Accept() (net.Conn, error) {
 }
 
 func TestAStreamEndsRatherThanSkipARound(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		for _, role := range []string{"first", "second"} {
-			s := start(t, period(time.Minute), func(c *api.Config) { c.Listener = pausedReaders{c.Listener, event(2)} })
-			s.Open(1)
-			c := newStreamer(t, s.URL).open("from=1&count=3&role="+role, "1.0")
-			s.await("waiting", 1)
-			s.Open(3)
-			c.wantRest(event(1))
-		}
-	})
+	for _, role := range []string{"first", "second"} {
+		s := start(t, period(time.Minute), func(c *api.Config) { c.Listener = pausedReaders{c.Listener, event(2)} })
+		s.Open(1)
+		c := newStreamer(t, s.URL).open("from=1&count=3&role="+role, "1.0")
+		s.await("waiting", 1)
+		s.Open(3)
+		c.wantRest(event(1))
+	}
 }
 
 func copyOf(number uint64) string {
@@ -171,71 +164,63 @@ func headEvent(sealed uint64, committee *spec.Committee) string {
 }
 
 func TestACompactStreamHasAHeadAndThenCopies(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		s := start(t, period(time.Minute), func(c *api.Config) { c.LeasePort = 7443 })
-		s.Open(3)
-		c := newStreamer(t, s.URL).open("rank=255&from=2&count=4", "1.1")
-		s.await("waiting", 1)
-		s.Open(5)
-		c.wantRest(headEvent(1, network.Newest()) + copyOf(2) + copyOf(3) + copyOf(4) + copyOf(5))
-		c.open("rank=0&count=1", "1.0").wantRest(headEvent(2, network.Newest()) + copyOf(5))
-		if got := get(s.URL + "/v1/stream?rank=0&count=1").Header.Get(api.LeasePortHeader); got != "7443" {
-			t.Errorf("the port for leases is %q", got)
-		}
-		s.wantStatus(400, "/v1/stream?rank=256", "/v1/stream?rank=", "/v1/stream?rank=0&role=first")
-	})
+	s := start(t, period(time.Minute), func(c *api.Config) { c.LeasePort = 7443 })
+	s.Open(3)
+	c := newStreamer(t, s.URL).open("rank=255&from=2&count=4", "1.1")
+	s.await("waiting", 1)
+	s.Open(5)
+	c.wantRest(headEvent(1, network.Newest()) + copyOf(2) + copyOf(3) + copyOf(4) + copyOf(5))
+	c.open("rank=0&count=1", "1.0").wantRest(headEvent(2, network.Newest()) + copyOf(5))
+	if got := get(s.URL + "/v1/stream?rank=0&count=1").Header.Get(api.LeasePortHeader); got != "7443" {
+		t.Errorf("the port for leases is %q", got)
+	}
+	s.wantStatus(400, "/v1/stream?rank=256", "/v1/stream?rank=", "/v1/stream?rank=0&role=first")
 }
 
 func TestACompactStreamWithNoRoundRepeatsTheNewest(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		s := start(t, period(40*time.Millisecond))
-		c := newStreamer(t, s.URL)
-		c.open("rank=1&from=1&count=1", "1.1").wantRest(headEvent(0, network.Newest()) + heartbeat)
-		s.Open(2)
-		began := time.Now()
-		c.open("rank=1&from=3&count=2", "1.1").wantRest(headEvent(1, network.Newest()) + copyOf(2) + copyOf(2))
-		if took := time.Since(began); took < 90*time.Millisecond {
-			t.Errorf("two repeats took %v", took)
-		}
-	})
+	s := start(t, period(40*time.Millisecond))
+	c := newStreamer(t, s.URL)
+	c.open("rank=1&from=1&count=1", "1.1").wantRest(headEvent(0, network.Newest()) + heartbeat)
+	s.Open(2)
+	began := time.Now()
+	c.open("rank=1&from=3&count=2", "1.1").wantRest(headEvent(1, network.Newest()) + copyOf(2) + copyOf(2))
+	if took := time.Since(began); took < 90*time.Millisecond {
+		t.Errorf("two repeats took %v", took)
+	}
 }
 
 func TestACompactStreamNamesANewCommitteeAtOnce(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		changing := chaintest.New(1, 4, network.Params)
-		handover := changing.Change(2, spec.Changes{Renewals: changing.Renew(2, 1)})
-		known := changing.AtGenesis()
-		s := start(t, func(c *api.Config) { c.Chain = known }, period(time.Minute), func(c *api.Config) { known = c.Chain })
-		s.Open(1)
-		c := newStreamer(t, s.URL).open("rank=3&from=2&count=1", "1.1")
-		full := newStreamer(t, s.URL).open("from=2&count=1", "1.1")
-		s.await("waiting", 2)
-		chaintest.Must(0, known.Extend(handover))
-		s.Seal(2) // which is how the server notices
-		got := make([]byte, 2*len(headEvent(1, known.Newest())))
-		if io.ReadFull(c.body, got); !strings.HasSuffix(string(got), known.Newest().ID().String()+"\n\n") {
-			t.Fatalf("got %q", got)
-		}
-		s.Open(2)
-		c.wantRest(copyOf(2))
-		full.wantRest(event(2))
-	})
+	changing := chaintest.New(1, 4, network.Params)
+	handover := changing.Change(2, spec.Changes{Renewals: changing.Renew(2, 1)})
+	known := changing.AtGenesis()
+	s := start(t, func(c *api.Config) { c.Chain = known }, period(time.Minute), func(c *api.Config) { known = c.Chain })
+	s.Open(1)
+	c := newStreamer(t, s.URL).open("rank=3&from=2&count=1", "1.1")
+	full := newStreamer(t, s.URL).open("from=2&count=1", "1.1")
+	s.await("waiting", 2)
+	chaintest.Must(0, known.Extend(handover))
+	s.Seal(2) // which is how the server notices
+	got := make([]byte, 2*len(headEvent(1, known.Newest())))
+	if io.ReadFull(c.body, got); !strings.HasSuffix(string(got), known.Newest().ID().String()+"\n\n") {
+		t.Fatalf("got %q", got)
+	}
+	s.Open(2)
+	c.wantRest(copyOf(2))
+	full.wantRest(event(2))
 }
 
 func TestOnlyCompactStreamsOutlastTheSilenceOfAServersSources(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		var knowsOfMore atomic.Bool
-		s := start(t, period(40*time.Millisecond), func(c *api.Config) { c.KeepsUp = func() bool { return !knowsOfMore.Load() } })
-		s.Open(2)
-		s.Behind.Store(true)
-		c := newStreamer(t, s.URL)
-		c.open("rank=1&from=3&count=2", "1.1").wantRest(headEvent(1, network.Newest()) + copyOf(2) + copyOf(2))
-		s.wantStatus(503, "/v1/stream?from=3", "/v1/stream?rank=1", "/v1/rounds/latest")
-		c.open("rank=1&from=3&count=1000000", "1.1")
-		knowsOfMore.Store(true)
-		if _, err := io.ReadAll(c.body); err != nil {
-			t.Errorf("the stream ended with %v", err)
-		}
-		s.wantStatus(503, "/v1/stream?rank=1&from=3")
-	})
+	var knowsOfMore atomic.Bool
+	s := start(t, period(40*time.Millisecond), func(c *api.Config) { c.KeepsUp = func() bool { return !knowsOfMore.Load() } })
+	s.Open(2)
+	s.Behind.Store(true)
+	c := newStreamer(t, s.URL)
+	c.open("rank=1&from=3&count=2", "1.1").wantRest(headEvent(1, network.Newest()) + copyOf(2) + copyOf(2))
+	s.wantStatus(503, "/v1/stream?from=3", "/v1/stream?rank=1", "/v1/rounds/latest")
+	c.open("rank=1&from=3&count=1000000", "1.1")
+	knowsOfMore.Store(true)
+	if _, err := io.ReadAll(c.body); err != nil {
+		t.Errorf("the stream ended with %v", err)
+	}
+	s.wantStatus(503, "/v1/stream?rank=1&from=3")
 }
