@@ -13,3 +13,12 @@ func RunAsGuest(ctx context.Context, cfg Config, listen func(string) (net.Listen
 	leave := func(context.Context, *member, *errgroup.Group) func() { return func() {} }
 	return process{listen, leave}.run(ctx, cfg)
 }
+
+// RunBeside is [RunAsGuest] with one more service.
+func RunBeside(ctx context.Context, cfg Config, listen func(string) (net.Listener, error), service func(context.Context) error) error {
+	add := func(ctx context.Context, _ *member, g *errgroup.Group) func() {
+		g.Go(func() error { return service(ctx) })
+		return func() {}
+	}
+	return process{listen, add}.run(ctx, cfg)
+}
