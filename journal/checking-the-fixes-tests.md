@@ -27,7 +27,7 @@ All else was only read.
 
 - The test of upgrades builds a release that needs modules which `go.mod` has dropped. It would fail offline with a cold cache.
 - `TestNoOneUpstreamEndsASoundMirrorBesideFourHonestOnes` does not check that the thief was heard.
-- The expected failures of KB14 and KB28 play a model, so no fix to the product turns them.
+- The expected failures of KB14 and KB28 play a model, so no fix to the product turns them. They have since been replaced by tests of whole members.
 
 ## A second review, from 555a3440 to b2988e4f
 

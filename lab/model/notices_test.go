@@ -3,8 +3,6 @@ package model
 import (
 	"strings"
 	"testing"
-
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 func TestSafeResumesGiveOneLineageAndOneValueAndLeaveAWayOn(t *testing.T) {
@@ -40,24 +38,5 @@ func TestEachRuleForNoticesAndResumesIsNeeded(t *testing.T) {
 		if t.Logf("%s: %d states: %v", name, states, err); err == nil || !strings.HasPrefix(err.Error(), c.harm) {
 			t.Errorf("%s: the model did not find %q", name, c.harm)
 		}
-	}
-}
-
-func TestMembersNeedNoOperatorToChooseBetweenTwoTips(t *testing.T) {
-	if known.Bug(t, "KB14", "a dead end") {
-		return
-	}
-	if _, err := (noticeWorld{noticeRules{noChoosing: true}, 2, true}).search(); err != nil {
-		t.Error(err)
-	}
-}
-
-// Release a16f3d4 carried a change out at once, and so does the one height that is open when a chain leaves it.
-func TestNoResumeUndoesAHandoverThatHadNoNotice(t *testing.T) {
-	if known.Bug(t, "KB28", "two lineages") {
-		return
-	}
-	if _, err := (noticeWorld{noticeRules{immediate: true}, 2, false}).search(); err != nil {
-		t.Error(err)
 	}
 }
