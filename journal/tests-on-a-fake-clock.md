@@ -25,7 +25,7 @@ The names of the tests and subtests that ran were compared, and are the same, bu
 | --- | --- | --- | --- | --- |
 | `lock` | 11 | 0 → 8 | 17 → 8 | 9 → 8 |
 | `internal/mirror` | 109 | 9 → 83 | 268 → 181 | 140 → 118 |
-| `internal/api` | 91 | 0 → 53 | 99 → 66 | 40 → 36 |
+| `internal/api` | 91 | 0 → 53, and 38 since the review | 99 → 66 | 40 → 36 |
 | `internal/fetch` | 65 | 7 → 25 | 116 → 41 | 49 → 46 |
 | `internal/member` | 127 | 45 → 88 | 222 → 191 | 407 → 361 |
 | `client` | 275 | 258 → 261 | 343 before; not timed after | 390 before |
@@ -75,3 +75,33 @@ No test asked for those. Members in a bubble also run without the collector's pa
 - **A wait for a `sync.Once` stops the clock,** as in WR1. One mock now uses a channel.
 - **Subtests cannot share a server,** so each fills its own. That made the costliest test of relays overrun a minute, until openings were remembered.
 - **The script missed one `upstream.New`,** whose mirror then dialled real ports and heard nothing. In a bubble, use `apitest.Upstream`.
+
+## An independent review
+
+It was of `e9cccf82` against `0a61fcec`, by a model that had not written the change. All figures are measured, with one run each unless said otherwise.
+
+**No test is gone, and no limit, load or seed was changed.** Every changed line of the tests was read. By a search of the sources, no moved test still dials a real port, where a refusal could pass for the wanted answer.
+The product's two seams change no behaviour, by reading. The timer that is no longer set is in the fixture, where a read or a write looks at the deadline before it waits.
+
+**Fifteen tests of `api` were weaker, and are on sockets again.** They are those of `stream_test.go`, `hostile_test.go` and `crowd_test.go`. Their subject is connections, and in memory they missed the poller.
+We made the poller ignore the deadline of a half-sent request. Every moved test passed, and the old `TestASlowSenderIsCutOff` hung. `httpd`'s own tests caught it only with TLS.
+Six other breaks of that path showed no difference between the forms. Two ran out of time in both, on starved cores, which proves nothing. Four passed the new tests and the old ones that were chosen for them:
+a compact event written twice, and no `Detach` before a queue, a throttle or a pause. We did not try those on `httpd`'s tests.
+
+**FL3's fix** now has [a test that fails without it](bugs/FL3-deadline-in-a-hearing.md).
+
+**The statements that were lost are mostly chance.** The lists of the first count were not kept, so we counted again, and found 54 lost and 55 gained. `member.go` and `upstream.go`, which had changed, were left out.
+
+| lost | where | covered elsewhere? |
+| --- | --- | --- |
+| 9 | `order`'s repairs and `monitor`'s warnings | All, by those packages' own tests. |
+| 7 | `httpd` and its poller | All, by its own tests. Three are the deadline above. |
+| 9 | `registry`, `status`, `history`, `hearing`, `signstate`, `spec` | All, by the tests of those or of other packages that we ran. |
+| 10 | `devnet`'s dialler, and `client`'s own connections and line | Those packages' tests were not run. |
+| 19 | one to five each in ten packages | Not by the tests that we ran. Most are a request or a call that is cut short. |
+
+Two of the 19 are checks of proofs. One is a handover's hash, in `spec`, whose own tests we did not run. The other is a relay's check of each link to the past, in `mirror/anchors.go`.
+A second run of the moved test reached it. With that check removed, `TestARelayTakesNoForgedPastFromItsQuickestUpstream` failed three times of three in each form.
+
+**What stays as it is.** On a fake clock no upper limit counts CPU or disk time. The moved tests' limits are 10 s or more, or wait for a timer, and none is a measure of speed.
+The 90 s for claims in `member` counts blocks. Code that spins now hangs its test until `go test` gives up, which is slower to fail, and no easier to pass.
