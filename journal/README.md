@@ -93,6 +93,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
 - [A chain for draws](chain-for-draws.md)
 - [Keeping every ticket](keeping-every-ticket.md)
+- [Copies of an office's folder](copies-of-an-office.md)
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)
 - [Claims with parts: series, batches and tickets](claims-with-parts.md)
 - [Attacking tickets, leases and tiles](attacking-tickets-and-leases.md)
@@ -688,6 +689,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [ZD1](bugs/ZD1-announced-draw-bound-early.md) | An announced draw was bound while its sales were open | fixed | a review |
 | [ZO1](bugs/ZO1-large-list-ignores-flags.md) | A list too large to import was bound against its flags | fixed | a tester |
 | [ZO2](bugs/ZO2-large-receipts-taken-for-a-list.md) | The page was red for a large batch's true receipts | fixed | a tester |
+| [US1](bugs/US1-opened-backup-withholds-tickets.md) | A backup that was opened during sales withheld the later tickets | fixed | a tester |
+| [US4](bugs/US4-notice-of-zero.md) | `/next` took a notice of 0 for a second | fixed | a tester |
 | [YT1](bugs/YT1-claim-outruns-its-twin.md) | After a kill, a restart and a restore, no ticket of a batch had a receipt | fixed | a tester |
 | [YT2](bugs/YT2-closed-pipe-ends-a-command.md) | A closed pipe ended a command between showing a code and registering it | fixed | a tester |
 | [YH2](bugs/YH2-member-with-no-seat-takes-rounds-back.md) | A member with no seat, an old disk and a slow clock took rounds back | fixed | a review |

@@ -39,7 +39,7 @@ and a lost draw gets a zero leaf. The reader gives up after 64 damaged lines in 
 
 - A ticket is withheld if its office stays down, or reaches no mirror that passes claims on, for the rest of its batch's window. The bounds above limit how many those are.
 - A backup cannot give what it lacks. Every path needs all the leaves, so a registered batch has receipts only while some copy has all of its draws.
-- Two copies of a folder are two folders. An office in an old copy may register a short claim before the true one arrives.
+- An office in an old copy may register a short claim before the true one arrives. [It now does so only if told, or if it cannot tell](copies-of-an-office.md).
 
 ## The fault test
 

@@ -139,8 +139,9 @@ func (f *folder) waiting() (map[beacon.DrawID][]string, error) {
 func (f *folder) unretired() ([]beacon.DrawID, error) {
 	waiting, err := f.waiting()
 	ids := slices.Collect(maps.Keys(waiting))
-	retired := f.namesIn(retiredDir)
-	for name := range f.namesIn(spareDir) {
+	retired, _ := f.namesIn(retiredDir)
+	spares, _ := f.namesIn(spareDir)
+	for name := range spares {
 		if retired[strings.TrimSuffix(name, spareSuffix)] {
 			continue
 		} else if id, ok := idIn(name); ok && waiting[id] == nil {
@@ -150,20 +151,34 @@ func (f *folder) unretired() ([]beacon.DrawID, error) {
 	return ids, err
 }
 
-func (f *folder) namesIn(dir string) map[string]bool {
-	entries, _ := os.ReadDir(filepath.Join(f.dir, dir))
+func (f *folder) namesIn(dir string) (map[string]bool, error) {
+	entries, err := os.ReadDir(filepath.Join(f.dir, dir))
 	names := make(map[string]bool, len(entries))
 	for _, entry := range entries {
 		names[entry.Name()] = true
 	}
-	return names
+	return names, err
 }
 
-// read returns a batch's copies, of which the first has the most draws. It fails if none has any.
-// The first may then be claimed, since neither a power cut nor a restore can take its draws back.
+// read returns copies of which the first may be claimed, since no power cut or restore can take its draws back.
 func (f *folder) read(id beacon.DrawID) ([]batchCopy, error) {
-	waiting, err := f.waiting()
-	paths := slices.Concat([]string{f.pathOf(retiredDir, id)}, waiting[id], []string{f.pathOf(spareDir, id)})
+	waiting, unlisted := f.waiting()
+	copies, err := f.copiesOf(id, waiting[id])
+	if err == ErrNotOurs {
+		return nil, cmp.Or(unlisted, err)
+	} else if err != nil {
+		return nil, err
+	}
+	f.keepTwin(id, copies[0])
+	for i := range copies {
+		copies[i].text = nil
+	}
+	return copies, nil
+}
+
+// copiesOf returns a batch's copies, of which the first has the most draws. It fails if none has any.
+func (f *folder) copiesOf(id beacon.DrawID, waiting []string) ([]batchCopy, error) {
+	paths := slices.Concat([]string{f.pathOf(retiredDir, id)}, waiting, []string{f.pathOf(spareDir, id)})
 	copies := f.readCopies(id, paths)
 	for _, c := range copies {
 		if c.err != nil && !errors.Is(c.err, draw.ErrNoDraws) { // which a crash in the first write leaves
@@ -172,15 +187,10 @@ func (f *folder) read(id beacon.DrawID) ([]batchCopy, error) {
 	}
 	slices.SortStableFunc(copies, func(a, b batchCopy) int { return cmp.Compare(b.worth(), a.worth()) })
 	if len(copies) == 0 {
-		return nil, cmp.Or(err, ErrNotOurs)
+		return nil, ErrNotOurs
 	} else if copies[0].draws == nil {
 		return nil, copies[0].err
-	}
-	f.keepTwin(id, copies[0])
-	for i := range copies {
-		copies[i].text = nil
-	}
-	if copies[0].err == nil {
+	} else if copies[0].err == nil {
 		return copies, nil
 	}
 	joined := copies[0] // which stays as well, since it may have been registered with its losses

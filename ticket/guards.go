@@ -32,7 +32,7 @@ type pulse struct {
 	asking context.Context // while one is open; it ends when sales have waited enough
 }
 
-// checkPulse fails if no mirror answers, if the beacon has halted, or if this machine's clock is far out.
+// checkPulse fails in a copy, if no mirror answers, if the beacon has halted, or if this machine's clock is far out.
 func (o *Office) checkPulse() error {
 	asking, err := o.takePulse()
 	if err != nil && asking != nil {
@@ -48,6 +48,8 @@ func (o *Office) takePulse() (asking context.Context, _ error) {
 	defer o.mu.Unlock()
 	if o.ctx.Err() != nil {
 		return nil, ErrClosed
+	} else if o.copied != nil {
+		return nil, o.copied
 	}
 	chain, p := o.client.Chain(), &o.pulse
 	current := chain.RoundAt(time.Now())

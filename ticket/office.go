@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -55,6 +56,8 @@ type Office struct {
 	checker   *Checker
 	organiser *draw.Organiser
 	folder    *folder
+	copied    error // nil in the original folder
+	since     int64 // as in its mark
 	ctx       context.Context
 	stop      context.CancelCauseFunc
 	work      sync.WaitGroup
@@ -69,6 +72,8 @@ type Office struct {
 // Open starts an office that keeps its batches in a folder, which no other may use until this one is closed or its
 // process has ended. It registers those that an earlier run has left, and warns through [log/slog] of a damaged file.
 // Keep the folder for as long as you owe receipts: only it can give their paths.
+//
+// In a copy of a folder, an office gives receipts, but sells and registers nothing. See [TakeOver].
 func Open(ctx context.Context, c *client.Client, organiser *draw.Organiser, dir string) (*Office, error) {
 	if _, err := c.Lookahead(ctx); err != nil { // a motion may have changed it, and with it the time to cut
 		return nil, err
@@ -81,12 +86,22 @@ func Open(ctx context.Context, c *client.Client, organiser *draw.Organiser, dir 
 		batches: map[beacon.DrawID]*batch{}, unstamped: map[*batch]bool{}}
 	o.ctx, o.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	o.checker = &Checker{client: c, life: o.ctx}
+	o.since, err = f.occupy()
+	if errors.Is(err, ErrCopy) {
+		o.copied = err
+		slog.Warn("the office registers nothing", "why", err)
+	} else if err != nil {
+		return nil, errors.Join(err, o.Close())
+	}
 	if err := o.inherit(); err != nil {
 		return nil, errors.Join(err, o.Close())
 	}
 	o.work.Go(o.keepTime)
 	return o, nil
 }
+
+// Copied returns nil in the original folder. In a copy it wraps [ErrCopy], as each sale does.
+func (o *Office) Copied() error { return o.copied }
 
 // Close stops the office at once. Tickets whose batch is not registered yet need the folder to be opened again.
 func (o *Office) Close() error {

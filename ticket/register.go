@@ -19,7 +19,8 @@ import (
 type batch struct {
 	id    beacon.DrawID
 	begun time.Time
-	file  *file // nil if the batch was read from the folder
+	file  *file     // nil if the batch was read from the folder
+	turn  time.Time // before which its claim is not sent
 
 	cut     chan struct{} // closed once claimed is set, if its paths may leave before the stamp
 	claimed *draw.Batch
@@ -106,7 +107,7 @@ func (o *Office) cut() {
 // await counts a batch among those that need a stamp. It needs the office's lock.
 func (o *Office) await(b *batch) {
 	chain := o.client.Chain()
-	early := max(0, time.Until(chain.Due(chain.EarliestRound(b.id))))
+	early := max(0, time.Until(b.turn), time.Until(chain.Due(chain.EarliestRound(b.id))))
 	o.unstamped[b], b.overdue = true, time.Now().Add(early+o.blocks(patience)+silence)
 }
 
@@ -115,13 +116,17 @@ func (o *Office) inherit() error {
 	ids, err := o.folder.unretired()
 	for _, id := range ids {
 		switch _, err := o.batchOf(id); {
-		case errors.Is(err, draw.ErrOtherKey), errors.Is(err, beacon.ErrWrongChain), errors.Is(err, fs.ErrPermission):
+		case isNotOurFolder(err):
 			return err
 		case err != nil && err != ErrNotOurs && !errors.Is(err, draw.ErrNoDraws):
 			o.work.Go(func() { o.awaitMending(id) })
 		}
 	}
 	return err
+}
+
+func isNotOurFolder(err error) bool {
+	return errors.Is(err, draw.ErrOtherKey) || errors.Is(err, beacon.ErrWrongChain) || errors.Is(err, fs.ErrPermission)
 }
 
 func (o *Office) awaitMending(id beacon.DrawID) {
@@ -151,14 +156,18 @@ func (o *Office) recall(id beacon.DrawID) (*batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	isRetired := copies[0].path == o.folder.pathOf(retiredDir, id)
+	_, _, others, err := o.folder.marks() // another office's files may have come since the folder was opened
+	if err != nil {
+		return nil, err
+	}
+	isCopy, isRetired := others != nil || o.copied != nil, copies[0].path == o.folder.pathOf(retiredDir, id)
 	b := newBatch()
-	b.id, b.copies = id, copies
+	b.id, b.copies, b.turn = id, copies, o.turn(id)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.ctx.Err() != nil {
 		return nil, ErrClosed
-	} else if !isRetired {
+	} else if !isRetired && !isCopy {
 		o.await(b)
 	}
 	o.batches[id] = b
@@ -166,7 +175,10 @@ func (o *Office) recall(id beacon.DrawID) (*batch, error) {
 		if !isRetired {
 			o.folder.keepSpare(id, copies[0].path)
 		}
-		claim, _ := copies[0].draws.Cut() // it is not empty
+		var claim []byte
+		if !isCopy {
+			claim, _ = copies[0].draws.Cut() // it is not empty
+		}
 		o.register(b, claim)
 	})
 	return b, nil
@@ -175,7 +187,7 @@ func (o *Office) recall(id beacon.DrawID) (*batch, error) {
 var errIncomplete = errors.New("the file lacks draws that its batch was registered with; " +
 	"put a whole copy from a backup in " + waitingDir)
 
-// register lets the stamp decide which of a batch's copies counts, and how much of it.
+// register lets the stamp decide which of a batch's copies counts, and how much of it. The claim may be nil.
 func (o *Office) register(b *batch, claim []byte) {
 	stamp, err := o.stampOf(b, claim)
 	if b.file != nil {
@@ -189,18 +201,29 @@ func (o *Office) register(b *batch, claim []byte) {
 		o.folder.retire(b.id, b.copies[0].path)
 		return
 	}
-	for _, c := range b.copies {
+	path, registered, err := registeredIn(b.copies, stamp)
+	if err != nil {
+		slog.Warn("a batch can give no receipts", "why", err)
+	} else if lost := b.copies[0].draws.Len() - registered.Len(); lost > 0 {
+		slog.Warn("a batch was registered without its last draws; see that no copy of the folder has taken over",
+			"file", path, "withheld", lost)
+	}
+	o.settle(b, registered, err)
+	if err == nil {
+		o.folder.retire(b.id, path)
+	}
+}
+
+// registeredIn returns the draws that a stamp's claim holds, from the first copy that has them all.
+func registeredIn(copies []batchCopy, stamp *beacon.Stamp) (path string, _ *draw.Batch, _ error) {
+	for _, c := range copies {
 		if c.draws == nil {
 			continue
 		} else if registered := c.draws.Registered(stamp); registered != nil {
-			o.settle(b, registered, nil)
-			o.folder.retire(b.id, c.path)
-			return
+			return c.path, registered, nil
 		}
 	}
-	err = &fs.PathError{Op: "read", Path: b.copies[0].path, Err: errIncomplete}
-	slog.Warn("a batch can give no receipts", "why", err)
-	o.settle(b, nil, err)
+	return "", nil, &fs.PathError{Op: "read", Path: copies[0].path, Err: errIncomplete}
 }
 
 func (o *Office) settle(b *batch, registered *draw.Batch, err error) {
@@ -217,7 +240,7 @@ func (o *Office) forget(b *batch) {
 	delete(o.batches, b.id)
 }
 
-// stampOf sends a claim until its ID has a final stamp that is confirmed.
+// stampOf sends a claim, if there is one, until its ID has a final stamp that is confirmed.
 func (o *Office) stampOf(b *batch, claim []byte) (*beacon.Stamp, error) {
 	ctx, end := context.WithCancelCause(o.ctx)
 	defer end(nil)
@@ -229,7 +252,9 @@ func (o *Office) stampOf(b *batch, claim []byte) (*beacon.Stamp, error) {
 		end(err)
 	}
 	// With a long lookahead the sender has the stamp first, and with a short one the checker does.
-	o.work.Go(func() { take(o.send(ctx, b, claim)) })
+	if claim != nil {
+		o.work.Go(func() { take(o.send(ctx, b, claim)) })
+	}
 	o.work.Go(func() { take(o.checker.finalStamp(ctx, b.id)) })
 	<-ctx.Done()
 	if stamp := first.Load(); stamp != nil {
@@ -240,6 +265,9 @@ func (o *Office) stampOf(b *batch, claim []byte) (*beacon.Stamp, error) {
 
 // send rests while a stamp awaits its confirmations, which may take days. It then sends again, in case that was forged.
 func (o *Office) send(ctx context.Context, b *batch, claim []byte) (*beacon.Stamp, error) {
+	if wait := time.Until(b.turn); wait > 0 && !delay.Sleep(ctx, wait) {
+		return nil, ctx.Err()
+	}
 	for {
 		sending, stop := context.WithCancel(ctx)
 		stamp, err := o.client.Register(sighting.With(sending, func() {

@@ -72,11 +72,11 @@ func (f *callFlags) answer(ctx context.Context, l net.Listener, c *client.Client
 	} else if err := durable.MkdirAll(f.office); err != nil {
 		return err
 	}
-	organiser, err := readOrganiser(filepath.Join(f.office, "organiser.key"), os.Stderr)
+	organiser, err := readOrganiser(filepath.Join(f.office, officeKey), os.Stderr)
 	if err != nil {
 		return err
 	}
-	office, err := ticket.Open(ctx, c, organiser, filepath.Join(f.office, "batches"))
+	office, err := ticket.Open(ctx, c, organiser, filepath.Join(f.office, officeBatches))
 	if err != nil {
 		return fmt.Errorf("--office: %w", err)
 	}

@@ -33,14 +33,17 @@ second and its plan, and is fair to whoever had it before that second.
 An organiser registers a "series" of like draws, or a "batch" in which each has its
 own plan, and "run" gives the results. "next" prints a series' coming ticket.
 
-A player gives a ticket to "accept" before paying, and its code to "find" afterwards.`,
+A player gives a ticket to "accept" before paying, and its code to "find" afterwards.
+
+"check" tests a backup of an office's folder, and "take-over" makes it the original.`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return errors.New(`name a step: series, batch, next, run, accept or find; see "tallyglass ticket --help"`)
+			return errors.New("name a step: series, batch, next, run, accept, find, check or take-over; " +
+				`see "tallyglass ticket --help"`)
 		},
 	}
 	cmd.AddCommand(ticketSeriesCommand(), ticketBatchCommand(), ticketNextCommand(), ticketRunCommand())
-	cmd.AddCommand(ticketAcceptCommand(), ticketFindCommand())
+	cmd.AddCommand(ticketAcceptCommand(), ticketFindCommand(), ticketCheckCommand(), ticketTakeOverCommand())
 	return cmd
 }
 

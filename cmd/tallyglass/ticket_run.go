@@ -60,22 +60,35 @@ It gives the same results whenever it is run.`,
 	return cmd
 }
 
+// chainOfBatch reads the hash at the head of a batch's file.
+func chainOfBatch(path string) (string, error) {
+	var head struct{ Chain string }
+	err := eachJSON(path, func(line json.RawMessage) error { return cmp.Or(json.Unmarshal(line, &head), io.EOF) })
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return head.Chain, err
+}
+
+// readBatchKey makes no key, since a new one could read no batch.
+func readBatchKey(path string) (*draw.Organiser, error) {
+	if _, err := os.Stat(path); err != nil {
+		return nil, fmt.Errorf("%w; name the key that made the batch with --key", err)
+	}
+	return readOrganiser(path, io.Discard)
+}
+
 // openBatch returns the batch in a folder, and a client of its chain.
 func (f *ticketRunFlags) openBatch(ctx context.Context, dir string) (*draw.Batch, *client.Client, error) {
-	var head struct{ Chain string }
-	err := eachJSON(filepath.Join(dir, batchFile), func(line json.RawMessage) error {
-		return cmp.Or(json.Unmarshal(line, &head), io.EOF)
-	})
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, nil, err
-	} else if _, err := os.Stat(f.key); err != nil {
-		return nil, nil, fmt.Errorf("%w; name the key that made the batch with --key", err)
-	}
-	organiser, err := readOrganiser(f.key, io.Discard)
+	chain, err := chainOfBatch(filepath.Join(dir, batchFile))
 	if err != nil {
 		return nil, nil, err
 	}
-	c, err := f.dialChosen(ctx, withHash(head.Chain))
+	organiser, err := readBatchKey(f.key)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := f.dialChosen(ctx, withHash(chain))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -83,11 +96,30 @@ func (f *ticketRunFlags) openBatch(ctx context.Context, dir string) (*draw.Batch
 	return batch, c, err
 }
 
+// checkWhole keeps a file that was copied only in part from making its batch's first claim, which is final.
+func checkWhole(ctx context.Context, c *client.Client, batch *draw.Batch, dir string) error {
+	if stamp, err := c.Stamp(ctx, batch.ID()); err == nil && stamp.Final {
+		return nil
+	}
+	last, endsAlike := []byte(batch.Ticket(batch.Len()-1).Code.String()), false
+	err := eachJSON(filepath.Join(dir, ticketsFile), func(t json.RawMessage) error {
+		endsAlike = bytes.Contains(t, last)
+		return nil
+	})
+	if err != nil || !endsAlike {
+		return fmt.Errorf("the batch is not shown to be registered, and %s does not show that %s is whole; "+
+			"give its file of plans with --plans", ticketsFile, filepath.Join(dir, batchFile))
+	}
+	return nil
+}
+
 func (f *ticketRunFlags) runBatch(ctx context.Context, dir string, stdout, stderr io.Writer) error {
 	batch, c, err := f.openBatch(ctx, dir)
 	var names []draw.Names
 	if err == nil && f.plans != "" {
 		names, err = matchPlans(f.plans, batch)
+	} else if err == nil {
+		err = checkWhole(ctx, c, batch, dir)
 	}
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/game"
+	"tallyglass.example/tallyglass/internal/secrecy"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -116,6 +117,40 @@ func TestGamesGiveWhatTheLibraryDoes(t *testing.T) {
 		next := uint64(c.want(200, "/next", object{"notice_ms": 60_000})["round"].(float64))
 		if game.Deadline(c.client.Chain(), next).Sub(called) < time.Minute {
 			t.Errorf("round %d may be known within the notice", next)
+		}
+	})
+}
+
+func TestZeroMillisecondsAreNotTheDefault(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := start(t)
+		for notice, request := range map[time.Duration]object{0: {"notice_ms": 0}, time.Second: {}} {
+			got := uint64(c.want(200, "/next", request)["round"].(float64))
+			if want := secrecy.FirstAfter(c.client.Chain(), time.Now().Add(notice)); got != want {
+				t.Errorf("%v gives round %d, and not %d", request, got, want)
+			}
+		}
+		c.want(400, "/match/commit", object{"key": strings.Repeat("7", 64), "name": "a", "terms": "b", "delivery_ms": 0})
+		c.want(200, "/match/commit", object{"key": strings.Repeat("7", 64), "name": "a", "terms": "b"})
+	})
+}
+
+func TestACopyOfAnOfficeRefusesToSellOrRegister(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c, dir, copied := start(t), t.TempDir(), t.TempDir()
+		plan := object{"method": "integers", "count": 1, "range": object{"min": 1, "max": 6}}
+		timetable := object{"method": "integers", "count": 1, "range": plan["range"], "every_s": 60, "draws": 9}
+		series := c.want(200, "/ticket/series", timetable)
+		must(0, must(ticket.Open(t.Context(), c.client, c.organiser, dir)).Close())
+		must(0, os.CopyFS(copied, os.DirFS(dir)))
+		c.office = must(ticket.Open(t.Context(), c.client, c.organiser, copied))
+		defer c.office.Close()
+		for call, request := range map[string]object{"submit": plan, "series": timetable, "register": {"ticket": series}} {
+			if answer := c.want(503, "/ticket/"+call, request); !strings.Contains(answer["detail"].(string), "take-over") {
+				t.Errorf("%s: %v", call, answer)
+			}
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"time"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/game"
@@ -151,10 +152,10 @@ func (s *Server) pick(ctx context.Context, r pickRequest) (any, error) {
 }
 
 type commitRequest struct {
-	Key      beacon.Hash  `json:"key"` // the secret one, which the caller keeps
-	Name     string       `json:"name"`
-	Terms    string       `json:"terms"`
-	Delivery milliseconds `json:"delivery_ms"`
+	Key      beacon.Hash   `json:"key"` // the secret one, which the caller keeps
+	Name     string        `json:"name"`
+	Terms    string        `json:"terms"`
+	Delivery *milliseconds `json:"delivery_ms"`
 }
 
 func (s *Server) commit(_ context.Context, r commitRequest) (any, error) {
@@ -162,7 +163,7 @@ func (s *Server) commit(_ context.Context, r commitRequest) (any, error) {
 		return nil, errors.New(`give the server's secret "key", which is 64 random hexadecimal digits`)
 	}
 	server := game.NewServer(r.Key)
-	commitment, secret, err := server.Commit(s.client.Chain(), r.Name, r.Terms, cmp.Or(r.Delivery, 3000).duration())
+	commitment, secret, err := server.Commit(s.client.Chain(), r.Name, r.Terms, r.Delivery.or(3*time.Second))
 	if err != nil {
 		return nil, err
 	}

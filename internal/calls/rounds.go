@@ -1,7 +1,6 @@
 package calls
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,16 +13,22 @@ import (
 
 type milliseconds uint32
 
-func (ms milliseconds) duration() time.Duration { return time.Duration(ms) * time.Millisecond }
+// or gives the default only for a field that was left out, and not for 0.
+func (ms *milliseconds) or(byDefault time.Duration) time.Duration {
+	if ms == nil {
+		return byDefault
+	}
+	return time.Duration(*ms) * time.Millisecond
+}
 
 type nextRequest struct {
-	Notice milliseconds `json:"notice_ms"`
+	Notice *milliseconds `json:"notice_ms"`
 }
 
 // next names the first round that nobody can know until the notice is over.
 func (s *Server) next(ctx context.Context, r nextRequest) (any, error) {
 	chain := s.client.Chain()
-	round, err := secrecy.Next(ctx, s.client, cmp.Or(r.Notice, 1000).duration())
+	round, err := secrecy.Next(ctx, s.client, r.Notice.or(time.Second))
 	return map[string]any{
 		"chain":    chain.Hash(),
 		"round":    round,

@@ -122,7 +122,9 @@ type seriesRequest struct {
 
 // series registers nothing, so that the caller can store the ticket before anybody can look its draws up.
 func (s *Server) series(ctx context.Context, r seriesRequest) (any, error) {
-	if _, err := s.client.Lookahead(ctx); err != nil { // a motion may have changed it
+	if err := s.office.Copied(); err != nil {
+		return nil, err
+	} else if _, err := s.client.Lookahead(ctx); err != nil { // a motion may have changed it
 		return nil, err
 	}
 	chain, now := s.client.Chain(), time.Now()
@@ -142,7 +144,7 @@ type ticketRequest struct {
 // register answers with what has become of the ticket's own draw, which is void if the series came too late for it.
 func (s *Server) register(ctx context.Context, r ticketRequest) (any, error) {
 	t, err := draw.ParseTicket(r.Ticket)
-	if err != nil {
+	if err := cmp.Or(s.office.Copied(), err); err != nil {
 		return nil, err
 	}
 	claim, err := s.organiser.SignSeries(t)

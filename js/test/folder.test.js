@@ -8,7 +8,7 @@ import { Organiser } from "tallyglass/draw";
 import { Office } from "tallyglass/office";
 import { Batch } from "../dist/ticket/batch.js";
 import { BatchFile } from "../dist/ticket/file.js";
-import { Folder } from "../dist/ticket/folder.js";
+import { Folder, unretiredIn, waitingIn } from "../dist/ticket/folder.js";
 import { makeTicketPlan } from "../dist/ticket/ticket.js";
 import { vectors } from "./vectors.js";
 
@@ -63,7 +63,7 @@ test("a slow copy has every earlier batch", async (t) => {
   const [folder, backup] = [await newFolder(t), await newFolder(t)];
   const take = (name) => fs.cpSync(join(folder.dir, name), join(backup.dir, name), { recursive: true });
   await withOffice(t, folder.dir, (sell) => sell());
-  const [[claim, [path]]] = await folder.waiting();
+  const [[claim, [path]]] = await waitingIn(folder.dir);
   take("done");
   await folder.retire(claim, path);
   for (const name of fs.readdirSync(folder.dir)) if (name !== "done") take(name);
@@ -96,7 +96,7 @@ test("a spare needs no link", { skip: !fs.existsSync("/dev/shm") }, async (t) =>
   await withOffice(t, folder.dir, async (sell) => {
     for (let i = 0; i < 3; i++) {
       await sell();
-      const [[claim, [path]]] = await folder.waiting();
+      const [[claim, [path]]] = await waitingIn(folder.dir);
       assert.deepEqual(fs.readFileSync(folder.path("spare", claim)), fs.readFileSync(path));
     }
   });
@@ -125,12 +125,12 @@ test("a restore over a stopped office keeps its last sales", async (t) => {
   });
   fs.cpSync(backup.dir, folder.dir, { recursive: true });
   let sales = 0;
-  for (const claim of await folder.unretired()) {
+  for (const claim of await unretiredIn(folder.dir)) {
     const [{ path, batch }] = await folder.read(claim);
     sales += batch.size;
     await folder.retire(claim, path);
   }
-  assert.deepEqual([sales, (await folder.waiting()).size], [2, 0]);
+  assert.deepEqual([sales, (await waitingIn(folder.dir)).size], [2, 0]);
 });
 
 test("a write that fails at the twin is taken back", async (t) => {
@@ -169,17 +169,17 @@ test("a removed folder of waiting batches loses nothing", async (t) => {
     await sell();
     fs.renameSync(join(folder.dir, "waiting"), join(folder.dir, "gone"));
   });
-  const [[claim, [path]]] = await folder.waiting();
+  const [[claim, [path]]] = await waitingIn(folder.dir);
   assert.equal(Batch.read(organiser, all.chain, fs.readFileSync(path)).claim, claim);
 });
 
 test("a batch of which only the spare is left is taken up", async (t) => {
   const folder = await newFolder(t);
   await withOffice(t, folder.dir, (sell) => sell());
-  const claims = new Set((await folder.waiting()).keys());
+  const claims = new Set((await waitingIn(folder.dir)).keys());
   fs.rmSync(join(folder.dir, "waiting"), { recursive: true });
   assert.equal(claims.size, 1);
-  assert.deepEqual(await folder.unretired(), claims);
+  assert.deepEqual(await unretiredIn(folder.dir), claims);
 });
 
 test("a running office asks for the lookahead again", async (t) => {
@@ -204,6 +204,6 @@ test("a restore keeps what was claimed after a kill", async (t) => {
     const [left] = await folder.read(batch.claim);
     assert.equal(left.batch.size, claimed);
     await folder.retire(batch.claim, left.path);
-    assert.equal((await folder.waiting()).size, 0);
+    assert.equal((await waitingIn(folder.dir)).size, 0);
   }
 });

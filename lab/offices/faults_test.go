@@ -5,6 +5,7 @@ package offices
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -12,7 +13,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -45,6 +45,8 @@ var faults = []struct {
 	{"claims lost", false, claimsLost},
 	{"all mirrors dead", false, allDead},
 	{"pause", false, pause},
+	{"copy opened beside it", false, copyBeside},
+	{"take-over beside it", false, takeOverBeside},
 	{"lock of an old release", false, oldLock},
 	{"full disk", true, fullDisk},
 	{"failed writes", false, failedWrites},
@@ -201,8 +203,78 @@ func restoredBackup(s *shop) {
 		}
 		return false
 	})
-	s.handOver(syscall.SIGKILL, update, func() { s.dir = backup })
+	s.handOver(syscall.SIGKILL, update, func() { s.dir = backup }, func() { s.command("take-over", backup) })
 	s.collect(s.sold()[:20])
+}
+
+func (s *shop) command(words ...string) {
+	s.Helper()
+	if said, err := exec.Command(*bin, append([]string{"ticket"}, words...)...).CombinedOutput(); err != nil {
+		s.Fatalf("ticket %s: %v: %s", words[0], err, said)
+	}
+}
+
+// shortCopy leaves the office paused, with a batch that has sold more than its copy has, and is not registered.
+func (s *shop) shortCopy() (copied string) {
+	office := s.office.Load().Process
+	await(s.T, "a batch that has grown since its copy", func() bool {
+		must(0, office.Signal(syscall.SIGSTOP))
+		for _, path := range s.files("waiting") {
+			short, _ := os.ReadFile(filepath.Join(copied, "batches/waiting", filepath.Base(path)))
+			had := bytes.Count(short, []byte("\n")) - 1
+			if sale, ok := s.saleAt(path, had); ok && had > 0 && !s.isRegistered(sale.code.ID()) {
+				return true
+			}
+		}
+		copied = s.TempDir()
+		exec.Command("cp", "-a", s.dir+"/.", copied).Run() // a file may move before the office has stopped
+		must(0, office.Signal(syscall.SIGCONT))
+		time.Sleep(block / 2)
+		return false
+	})
+	return copied
+}
+
+// isRegistered waits until a claim that was on its way would have its stamp.
+func (s *shop) isRegistered(id beacon.DrawID) bool {
+	time.Sleep(5 * block)
+	return must(s.client.Stamp(s.Context(), id)).Final
+}
+
+// rival starts an office in another folder.
+func (s *shop) rival(l language, dir string) *process {
+	defer func(own string) { s.dir = own }(s.dir)
+	s.dir = dir
+	return s.launch(l, "")
+}
+
+// copyBeside keeps the original paused for longer than any office would wait for it.
+func copyBeside(s *shop) {
+	copied := s.shortCopy()
+	s.command("check", "--chain", s.chain, "--url", s.urls[0], "--url", s.urls[1], copied)
+	for _, l := range []language{s.language, s.language.other()} {
+		rival := s.rival(l, copied)
+		if status, answer := rival.call("/ticket/submit", plan); status != 503 || !bytes.Contains(answer, []byte("take-over")) {
+			s.Errorf("a copy in %s answers a sale with %d %s", l, status, answer)
+		}
+		if status, answer := rival.call("/ticket/result", fmt.Sprintf(`{"code": "%v"}`, s.sold()[0].code)); status != 200 {
+			s.Errorf("a copy in %s gives no receipt: %d %s", l, status, answer)
+		}
+		time.Sleep(silence)
+		rival.end(syscall.SIGTERM)
+	}
+	must(0, s.office.Load().Process.Signal(syscall.SIGCONT))
+}
+
+// takeOverBeside lets the rival have a start of some blocks, as if the original's batch were still open.
+func takeOverBeside(s *shop) {
+	copied := s.shortCopy()
+	s.command("take-over", copied)
+	if status, answer := s.rival(s.language, copied).call("/ticket/submit", plan); status != 200 {
+		s.Errorf("a copy that has taken over answers a sale with %d %s", status, answer)
+	}
+	time.Sleep(5 * block)
+	must(0, s.office.Load().Process.Signal(syscall.SIGCONT))
 }
 
 // restoredInPlace puts an old copy over the folder of an office that was killed while a batch in that copy still sold.
@@ -213,7 +285,8 @@ func restoredInPlace(s *shop) {
 		for _, path := range s.files("waiting") {
 			short, _ := os.ReadFile(filepath.Join(backup, "batches/waiting", filepath.Base(path)))
 			whole, _ := os.ReadFile(path)
-			if had := bytes.Count(short, []byte("\n")) - 1; had > 0 && len(short) < len(whole) && s.hasSold(path, had) {
+			had := bytes.Count(short, []byte("\n")) - 1
+			if _, isSold := s.saleAt(path, had); had > 0 && len(short) < len(whole) && isSold {
 				return true
 			}
 		}
@@ -224,12 +297,14 @@ func restoredInPlace(s *shop) {
 	s.handOver(syscall.SIGKILL, func() { must(0, exec.Command("cp", "-r", backup+"/.", s.dir).Run()) })
 }
 
-// hasSold reports whether a buyer has the ticket at some position of a batch's file.
-func (s *shop) hasSold(path string, position int) bool {
-	return slices.ContainsFunc(s.sold(), func(sale sale) bool {
-		id := sale.code.ID()
-		return sale.code.Part() == position && strings.Contains(path, hex.EncodeToString(id[4:]))
-	})
+// saleAt reports whether a buyer has the ticket at some position of a batch's file.
+func (s *shop) saleAt(path string, position int) (sale, bool) {
+	for _, sale := range s.sold() {
+		if id := sale.code.ID(); sale.code.Part() == position && strings.Contains(path, hex.EncodeToString(id[4:])) {
+			return sale, true
+		}
+	}
+	return sale{}, false
 }
 
 // damagedFiles adds what a power cut may leave after the last sync, and a file of which nothing can be read.

@@ -80,12 +80,13 @@ func (s *shop) handOver(signal syscall.Signal, meanwhile ...func()) {
 	s.open(s.language.other(), "")
 }
 
+const plan = `{"title": "Zoë's dice", "method": "integers", "count": 9, "range": {"min": 1, "max": 6}}`
+
 // buy asks for tickets until ctx ends.
 func (s *shop) buy(ctx context.Context) {
 	for delay.Sleep(ctx, 150*time.Millisecond) {
 		asked := time.Now()
-		status, answer := s.office.Load().call("/ticket/submit",
-			`{"title": "Zoë's dice", "method": "integers", "count": 9, "range": {"min": 1, "max": 6}}`)
+		status, answer := s.office.Load().call("/ticket/submit", plan)
 		s.mu.Lock()
 		if status == http.StatusOK {
 			s.sales = append(s.sales, sale{asked, must(draw.ParseTicket(answer)).Code})

@@ -17,8 +17,8 @@ const syncName = (path: string) => sync(path.slice(0, path.lastIndexOf("/")));
 const sizeOf = async (path: string) => (await lstat(path).catch(() => ({ size: 0 }))).size;
 
 /** Adds to a file that has so many bytes. */
-async function append(path: string, bytes: Uint8Array, at: number): Promise<void> {
-  const file = await open(path, constants.O_WRONLY | (at === 0 ? constants.O_CREAT : 0), 0o600);
+async function append(path: string, bytes: Uint8Array, at: number, mode = 0o600): Promise<void> {
+  const file = await open(path, constants.O_WRONLY | (at === 0 ? constants.O_CREAT : 0), mode);
   try {
     if ((await file.stat()).size !== at) throw new Error(`another program has changed ${path}`);
     for (let done = 0; done < bytes.length;) {
@@ -41,11 +41,11 @@ export async function extend(path: string, original: string): Promise<void> {
 }
 
 /** The file gets its name only once all of it is on the disk. */
-export async function writeWhole(path: string, bytes: Uint8Array): Promise<void> {
+export async function writeWhole(path: string, bytes: Uint8Array, mode?: number): Promise<void> {
   const temporary = `${path}.tmp`;
   try {
     await rm(temporary, { force: true });
-    await append(temporary, bytes, 0);
+    await append(temporary, bytes, 0, mode);
     await rename(temporary, path);
     await syncName(path);
   } finally {

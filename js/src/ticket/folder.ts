@@ -2,7 +2,7 @@
 import { link, lstat, mkdir, readdir, readFile, realpath, rm } from "node:fs/promises";
 import { concat, toHex, u32 } from "../bytes.js";
 import type { Organiser } from "../draw/organiser.js";
-import { malformed, TallyglassError, within } from "../errors.js";
+import { hasCode, malformed, TallyglassError, within } from "../errors.js";
 import { MINUTE } from "../registry/id.js";
 import { Batch } from "./batch.js";
 import { extend, sync, twinOf, writeWhole } from "./file.js";
@@ -12,7 +12,7 @@ import { idOf } from "./parts.js";
 /** It also fits the names that programs give to a second copy of a file. */
 const NAME = /(\d{4})(\d\d)(\d\d)-(\d\d)(\d\d)-([0-9a-f]{40})/;
 
-function claimIn(name: string): string | undefined {
+export function claimIn(name: string): string | undefined {
   const [, year, month, day, hour, minute, digest] = NAME.exec(name) ?? [];
   const closes = Date.parse(`${year}-${month}-${day}T${hour}:${minute}Z`);
   return digest && closes >= 0 ? toHex(u32(closes / MINUTE)) + digest : undefined;
@@ -33,8 +33,32 @@ export class NoDraws extends TallyglassError {}
 /** It puts a longer copy first, and of two as long the sound one. */
 const worth = ({ batch, error }: Copy) => (batch ? 2 * batch.size - (error ? 1 : 0) : 0);
 
-const isMissing = (error: unknown) => (error as { code?: string }).code === "ENOENT";
-const namesIn = (dir: string) => readdir(dir).catch((error) => (isMissing(error) ? [] : Promise.reject(error)));
+export const isMissing = (error: unknown) => (error as { code?: string }).code === "ENOENT";
+export const namesIn = (dir: string) => readdir(dir).catch((error) => (isMissing(error) ? [] : Promise.reject(error)));
+
+/** The files of each batch that may have no stamp yet. */
+export async function waitingIn(dir: string): Promise<Map<string, string[]>> {
+  const paths = new Map<string, string[]>();
+  for (const name of await namesIn(`${dir}/waiting`)) {
+    const claim = claimIn(name);
+    if (claim) paths.set(claim, [...(paths.get(claim) ?? []), `${dir}/waiting/${name}`]);
+  }
+  return paths;
+}
+
+/** The batches that are waiting, and those of which only the spare is left. */
+export async function unretiredIn(dir: string): Promise<Set<string>> {
+  const claims = new Set((await waitingIn(dir)).keys());
+  const retired = new Set(await namesIn(`${dir}/done`).catch(() => []));
+  for (const name of await namesIn(`${dir}/spare`).catch(() => [])) {
+    const claim = !retired.has(name.replace(/\.spare$/, "")) && claimIn(name);
+    if (claim) claims.add(claim);
+  }
+  return claims;
+}
+
+export const isNotOurFolder = (error: unknown) =>
+  hasCode(error, "invalid") || (error as { code?: string }).code === "EACCES";
 
 /**
  * A batch is in `waiting` until its ID has a final stamp, and in `done` from then on. A backup that runs meanwhile may
@@ -79,44 +103,25 @@ export class Folder {
     }
   }
 
-  /** The files of each batch that may have no stamp yet. */
-  async waiting(): Promise<Map<string, string[]>> {
-    const paths = new Map<string, string[]>();
-    for (const name of await namesIn(`${this.dir}/waiting`)) {
-      const claim = claimIn(name);
-      if (claim) paths.set(claim, [...(paths.get(claim) ?? []), `${this.dir}/waiting/${name}`]);
-    }
-    return paths;
-  }
-
-  /** The batches that are waiting, and those of which only the spare is left. */
-  async unretired(): Promise<Set<string>> {
-    const claims = new Set((await this.waiting()).keys());
-    const retired = new Set(await namesIn(`${this.dir}/done`).catch(() => []));
-    for (const name of await namesIn(`${this.dir}/spare`).catch(() => [])) {
-      const claim = !retired.has(name.replace(/\.spare$/, "")) && claimIn(name);
-      if (claim) claims.add(claim);
-    }
-    return claims;
-  }
-
-  /**
-   * A batch's copies, of which the first has the most draws. It fails if there are only unreadable ones. The first may
-   * then be claimed, since neither a power cut nor a restore can take its draws back.
-   */
+  /** The first of these copies may be claimed, since neither a power cut nor a restore can take its draws back. */
   async read(claim: string): Promise<Copy[]> {
-    const { copies, files } = await this.#readCopies(claim);
+    const { copies, files } = await this.copiesOf(claim, (await waitingIn(this.dir)).get(claim));
+    if (copies.length > 0) await this.#keepTwin(copies[0].batch!, files.get(copies[0].path)!);
+    return copies;
+  }
+
+  /** A batch's copies, of which the first has the most draws. It fails if there are only unreadable ones. */
+  async copiesOf(claim: string, waiting: string[] = []): Promise<{ copies: Copy[]; files: Map<string, Uint8Array> }> {
+    const { copies, files } = await this.#readCopies(claim, waiting);
     for (const { error } of copies) {
       if (error && !(error instanceof NoDraws)) console.warn(`a batch's file cannot be read whole: ${error.message}`);
     }
     copies.sort((a, b) => worth(b) - worth(a));
-    if (copies.length === 0) return copies;
+    if (!copies[0]?.error) return { copies, files };
     if (!copies[0].batch) throw copies[0].error;
-    await this.#keepTwin(copies[0].batch, files.get(copies[0].path)!);
-    if (!copies[0].error) return copies;
     // The damaged one stays as well, since it may have been registered with its losses.
     const batch = copies.flatMap(({ batch }) => batch ?? []).reduce((joined, other) => joined.filledFrom(other));
-    return [{ ...copies[0], batch }, ...copies];
+    return { copies: [{ ...copies[0], batch }, ...copies], files };
   }
 
   /**
@@ -135,10 +140,10 @@ export class Folder {
   }
 
   /** It passes over files that are missing, or the same as an earlier one. */
-  async #readCopies(claim: string): Promise<{ copies: Copy[]; files: Map<string, Uint8Array> }> {
+  async #readCopies(claim: string, waiting: string[]): Promise<{ copies: Copy[]; files: Map<string, Uint8Array> }> {
     const [copies, retired]: [Copy[], string] = [[], this.path("done", claim)];
     const files = new Map<string, Uint8Array>();
-    for (const path of [retired, ...((await this.waiting()).get(claim) ?? []), this.path("spare", claim)]) {
+    for (const path of [retired, ...waiting, this.path("spare", claim)]) {
       try {
         if (path !== retired) await sync(path); // or a power cut could take back lines that the claim counts
         const file = await readFile(path);
@@ -180,7 +185,7 @@ export class Folder {
         await this.keepSpare(claim, path);
         await writeWhole(retired, await readFile(path));
       }
-      for (const other of (await this.waiting()).get(claim) ?? []) await this.#drop(claim, other);
+      for (const other of (await waitingIn(this.dir)).get(claim) ?? []) await this.#drop(claim, other);
     } catch {
       // It stays where it is.
     }

@@ -20,7 +20,7 @@ const MOST_UNSTAMPED_FULL = 6;
 /** It bounds the batches that stay in memory while too few mirrors confirm their stamps. */
 const MOST_UNCONFIRMED = 256;
 
-const busy = (why: string) => new TallyglassError("unavailable", `the office sells no tickets for now: ${why}`);
+export const busy = (why: string) => new TallyglassError("unavailable", `the office sells no tickets for now: ${why}`);
 export const stalled = () => busy("saving the plan took too long");
 
 /** What an office has heard of the beacon. */
@@ -73,9 +73,9 @@ export class Pulse {
   }
 }
 
-/** When sales must stop, unless a claim that is sent now has shown in a block. */
-export const overdueAt = (chain: Chain, claim: string): number =>
-  Math.max(Date.now(), +chain.due(earliestRound(chain.lineage.params, fromHex(claim)))) +
+/** When sales must stop, unless a claim that is sent now, or at its turn, has shown in a block. */
+export const overdueAt = (chain: Chain, { claim, turn }: Held): number =>
+  Math.max(Date.now(), turn, +chain.due(earliestRound(chain.lineage.params, fromHex(claim)))) +
   PATIENCE * blockTime(chain) +
   SILENCE;
 

@@ -2,6 +2,7 @@
 import type { Client } from "../client/client.js";
 import { orAbort, sleep } from "../client/http.js";
 import { hasCode, invalid, TallyglassError } from "../errors.js";
+import type { Claim } from "../registry/claim.js";
 import { codeText, type Place } from "../registry/code.js";
 import type { Stamp } from "../registry/stamp.js";
 import type { Batch } from "./batch.js";
@@ -17,6 +18,15 @@ const INCOMPLETE = "the file lacks draws that its batch was registered with; put
 const REST = 32;
 
 const withheld = (why: string) => new TallyglassError("withheld", `the ticket is withheld: its organiser ${why}`);
+
+/** The draws that a stamp's claim holds, from the first copy that has them all. */
+export function registeredIn(copies: Copy[], claim: Claim): { path: string; draws: Batch } | Error {
+  for (const { path, batch } of copies) {
+    const draws = batch?.registered(claim);
+    if (draws) return { path, draws };
+  }
+  return new Error(`${copies[0].path}: ${INCOMPLETE}`);
+}
 
 export class Held {
   /** It settles once paths may leave. */
@@ -36,6 +46,8 @@ export class Held {
   constructor(
     readonly claim: string,
     readonly copies: Copy[] = [],
+    /** When its claim may be sent, which in a copy of a folder is never. */
+    readonly turn = 0,
   ) {
     this.provable = new Promise((resolve) => (this.#release = resolve));
     this.stamped = new Promise((resolve) => (this.#stamp = resolve));
@@ -70,27 +82,36 @@ export class Held {
 
   /** Lets the stamp decide which of the copies counts, and how much of it. */
   async register(checker: Checker, folder: Folder, signal: AbortSignal): Promise<void> {
-    const [best] = this.copies;
     // With a long lookahead the sender has the stamp first, and with a short one the checker does.
     const found = checker.finalParts(this, signal).then(({ stamp }) => stamp);
-    const sent = this.#send(checker.client, best.batch!.cut(), signal).catch((error) => {
-      if (hasCode(error, "void") || hasCode(error, "taken")) return found;
-      throw error;
-    });
-    const { claim } = await Promise.race([sent, found]).finally(() => this.#file?.mend());
-    for (const { path, batch } of this.copies) {
-      const draws = claim ? batch?.registered(claim) : withheld("did not register it in time");
-      if (!draws) continue;
-      this.settle(draws);
-      return folder.retire(this.claim, path);
+    const send = () =>
+      this.#send(checker.client, signal).catch((error) => {
+        if (hasCode(error, "void") || hasCode(error, "taken")) return found;
+        throw error;
+      });
+    const { claim } = await Promise.race([this.turn === Infinity ? found : send(), found]).finally(() =>
+      this.#file?.mend(),
+    );
+    const [best] = this.copies;
+    if (!claim) {
+      this.settle(withheld("did not register it in time"));
+      return folder.retire(this.claim, best.path);
     }
-    console.warn(`a batch can give no receipts: ${best.path}: ${INCOMPLETE}`);
-    throw new Error(`${best.path}: ${INCOMPLETE}`);
+    const whole = registeredIn(this.copies, claim);
+    if (whole instanceof Error) {
+      console.warn(`a batch can give no receipts: ${whole.message}`);
+      throw whole;
+    } else if (claim.count < best.batch!.size) {
+      console.warn(`${best.path} was registered without its last draws; see that no copy of the folder has taken over`);
+    }
+    this.settle(whole.draws);
+    return folder.retire(this.claim, whole.path);
   }
 
   /** It rests while a stamp awaits its confirmations, which may take days. It then sends again, in case that was forged. */
-  async #send(client: Client, signed: string, signal: AbortSignal): Promise<Stamp> {
-    const block = blockTime(client.chain);
+  async #send(client: Client, signal: AbortSignal): Promise<Stamp> {
+    if (this.turn > Date.now()) await sleep(this.turn - Date.now(), signal);
+    const [signed, block] = [this.copies[0].batch!.cut(), blockTime(client.chain)];
     for (;;) {
       const end = new AbortController();
       let timer: ReturnType<typeof setTimeout> | undefined;

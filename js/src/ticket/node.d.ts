@@ -13,7 +13,7 @@ declare module "node:fs/promises" {
   export function readdir(path: string): Promise<string[]>;
   export function readFile(path: string): Promise<Uint8Array & { equals(other: Uint8Array): boolean }>;
   export function lstat(path: string): Promise<{ size: number; mtimeMs: number; isDirectory(): boolean }>;
-  export function stat(path: string, options: { bigint: true }): Promise<{ dev: bigint; ino: bigint }>;
+  export function stat(path: string, options: { bigint: true }): Promise<Record<"dev" | "ino" | "birthtimeNs", bigint>>;
   export function link(from: string, to: string): Promise<void>;
   export function truncate(path: string, size: number): Promise<void>;
   export function realpath(path: string): Promise<string>;

@@ -5,16 +5,20 @@ import { orAbort, sleep } from "../client/http.js";
 import type { Organiser } from "../draw/organiser.js";
 import type { Draw } from "../draw/plan.js";
 import type { Entrants } from "../draw/receipt.js";
-import { check, hasCode, invalid, TallyglassError } from "../errors.js";
+import { check, invalid, TallyglassError } from "../errors.js";
 import { Batch } from "./batch.js";
+import { checkFolder, type Report } from "./check.js";
 import { Checker } from "./checker.js";
 import { BatchFile } from "./file.js";
-import { Folder, NoDraws } from "./folder.js";
+import { Folder, isNotOurFolder, NoDraws, unretiredIn } from "./folder.js";
 import { checkBacklog, overdueAt, PATIENCE, Pulse, SILENCE, stalled } from "./guards.js";
 import { Held, NOT_OURS } from "./held.js";
+import { copied, marksIn, occupy, takeOver, turnOf } from "./original.js";
 import { codeOn } from "./parts.js";
 import { makeTicketPlan, type Ticket } from "./ticket.js";
 import { blockTime, closingGap, lookahead } from "./claims.js";
+
+export type { Report };
 
 /** How many seconds a ticket has to reach its buyer, unless its closing second is chosen. */
 const LEAST_NOTICE = 5;
@@ -56,6 +60,8 @@ export class Office {
   /** All that may still touch the folder, with how to end it. */
   readonly #work = new Map<AbortController, Promise<unknown>>();
   #open?: { held: Held; file: BatchFile; begun: number };
+  /** As in the folder's mark. A copy has none. */
+  #since?: number;
 
   private constructor(client: Client, folder: Folder, key: CryptoKey) {
     [this.#client, this.#checker, this.#folder, this.#key] = [client, new Checker(client), folder, key];
@@ -66,6 +72,8 @@ export class Office {
    * Starts an office that keeps its batches in a folder, which no other may use until this one is closed or its process
    * has ended. It registers those that an earlier run has left, and warns on the console of a damaged file. Keep the
    * folder for as long as you owe receipts: only it can give their paths.
+   *
+   * In a copy of a folder, an office gives receipts, but sells and registers nothing. See `takeOver`.
    */
   static async open(client: Client, organiser: Organiser, dir: string, options: CallOptions = {}): Promise<Office> {
     if (!dir) throw new TypeError("an office needs a folder for its batches");
@@ -75,13 +83,37 @@ export class Office {
     const office = new Office(client, folder, await organiser.platformKey());
     await folder.lock(options.signal);
     try {
-      for (const claim of await folder.unretired()) await office.#inherit(claim);
+      office.#since = await occupy(dir);
+      if (office.isCopy) console.warn(copied(dir).message);
+      for (const claim of await unretiredIn(dir)) await office.#inherit(claim);
     } catch (error) {
       await office.close();
       throw error;
     }
     office.#run((signal) => office.#keepTime(signal));
     return office;
+  }
+
+  /**
+   * Makes a copy of an office's folder the original, so that the next office in it sells and registers. Stop the
+   * original's office first: if the copy lacks the last sales of a batch that nobody has registered,
+   * those will be withheld. Call it once, by hand, and never at each start.
+   */
+  static takeOver(dir: string, { signal }: CallOptions = {}): Promise<void> {
+    return takeOver(dir, signal);
+  }
+
+  /**
+   * Compares each batch in an office's folder, or in a backup of one, with its stamp. It sends no claim, writes nothing
+   * and takes no lock, so it is safe at any time. It cannot tell of a batch that the folder lacks altogether.
+   */
+  static check(client: Client, organiser: Organiser, dir: string, options: CallOptions = {}): Promise<Report> {
+    return checkFolder(client, new Folder(dir, organiser, client.chain.hash), options);
+  }
+
+  /** Whether the folder is a copy, so that each sale fails as `unavailable`. */
+  get isCopy(): boolean {
+    return this.#since === undefined;
   }
 
   /** Stops the office at once. Tickets whose batch is not registered yet need the folder to be opened again. */
@@ -103,6 +135,7 @@ export class Office {
    */
   async submit({ closes, ...draw }: Draw & { closes?: Date }): Promise<Ticket> {
     this.#life.signal.throwIfAborted();
+    if (this.isCopy) throw copied(this.#folder.dir);
     const { chain } = this.#client;
     const plan = makeTicketPlan(chain, draw);
     await this.#pulse.check();
@@ -170,7 +203,7 @@ export class Office {
   async #inherit(claim: string): Promise<void> {
     const read = () => this.#heldOf(claim).then(() => true);
     await read().catch((error) => {
-      if (hasCode(error, "invalid") || error.code === "EACCES") throw error;
+      if (isNotOurFolder(error)) throw error;
       if (error instanceof NoDraws) return;
       this.#run(async (signal) => {
         do await sleep(PATIENCE * blockTime(this.#client.chain), signal);
@@ -190,12 +223,14 @@ export class Office {
 
   async #recall(claim: string): Promise<Held | undefined> {
     const copies = await this.#folder.read(claim);
+    // Another office's files may have come since the folder was opened.
+    const since = (await marksIn(this.#folder.dir)).others.length > 0 ? undefined : this.#since;
     this.#life.signal.throwIfAborted();
     if (copies.length === 0) return undefined;
-    const held = new Held(claim, copies);
+    const held = new Held(claim, copies, since === undefined ? Infinity : turnOf(this.#client.chain, since, claim));
     this.#held.set(claim, held);
     if (copies[0].path !== this.#folder.path("done", claim)) {
-      this.#await(held);
+      if (since !== undefined) this.#await(held);
       this.#run(() => this.#folder.keepSpare(claim, copies[0].path));
     }
     this.#run((signal) => this.#register(held, signal));
@@ -246,7 +281,7 @@ export class Office {
   }
 
   #await(held: Held): void {
-    held.overdue = overdueAt(this.#client.chain, held.claim);
+    held.overdue = overdueAt(this.#client.chain, held);
     this.#unstamped.add(held);
     void held.stamped.then(() => this.#unstamped.delete(held));
   }

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/ticket"
+)
+
+// What a relay keeps in its --office.
+const officeKey, officeBatches = "organiser.key", "batches"
+
+// officeIn takes a relay's --office as well as the folder that a program gives to its own office.
+func officeIn(path string) (batches, key string) {
+	if info, err := os.Stat(filepath.Join(path, officeBatches)); err == nil && info.IsDir() {
+		return filepath.Join(path, officeBatches), filepath.Join(path, officeKey)
+	}
+	return path, officeKey
+}
+
+func ticketTakeOverCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "take-over FOLDER",
+		Short: "Make a copy of an office's folder the original",
+		Long: `An office in a copy of its folder gives receipts, but sells and registers nothing.
+After take-over, the next office in that copy does both. Run it once, by hand.
+
+First stop the original's office, copy its files once more if you can, and end the copying.
+If the copy lacks the last sales of a batch that is not registered, they will be withheld.`,
+		Args: oneFile("office's folder"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			dir, _ := officeIn(args[0])
+			err := ticket.TakeOver(cmd.Context(), dir)
+			if err == nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s is now the original. Start its office.\n", args[0])
+			}
+			return err
+		},
+	}
+}
+
+type ticketCheckFlags struct {
+	servers
+	key  string
+	json bool
+}
+
+func ticketCheckCommand() *cobra.Command {
+	var f ticketCheckFlags
+	cmd := &cobra.Command{
+		Use:   "check --chains FILE FOLDER",
+		Short: "Test a backup of an office's folder, with no claim sent and nothing written",
+		Long: `Check reads each batch in an office's folder, and compares it with what the chain holds.
+It is safe while the office sells. It ends with status 1 if a batch can give no receipts.
+It cannot tell of a batch that the folder lacks altogether.`,
+		Args: oneFile("office's folder"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return f.check(cmd.Context(), args[0], cmd.OutOrStdout())
+		},
+	}
+	f.addFlags(cmd)
+	cmd.Flags().StringVar(&f.key, "key", "", "the organiser's secret key `FILE` (default a relay's own, or organiser.key)")
+	cmd.Flags().BoolVar(&f.json, "json", false, "print the report as JSON")
+	return cmd
+}
+
+// chainOfOffice picks the chain that the first sound batch names.
+func chainOfOffice(dir string) chainPicker {
+	names, _ := fs.Glob(os.DirFS(dir), "*/*.jsonl*")
+	for _, name := range names {
+		if chain, _ := chainOfBatch(filepath.Join(dir, name)); chain != "" {
+			return withHash(chain)
+		}
+	}
+	return forDraws
+}
+
+func (f *ticketCheckFlags) check(ctx context.Context, path string, stdout io.Writer) error {
+	dir, key := officeIn(path)
+	organiser, err := readBatchKey(cmp.Or(f.key, key))
+	if err != nil {
+		return err
+	}
+	c, err := f.dialChosen(ctx, chainOfOffice(dir))
+	if err != nil {
+		return err
+	}
+	r, err := ticket.Check(ctx, c, organiser, dir)
+	if err != nil {
+		return err
+	} else if f.json {
+		err = json.NewEncoder(stdout).Encode(r)
+	} else {
+		counts := fmt.Sprintf("whole    %d\ntickets  %d\nwaiting  %d", r.Whole, r.Tickets, r.Waiting)
+		_, err = fmt.Fprintln(stdout, strings.Join(append([]string{counts}, r.Faults...), "\nfault    "))
+	}
+	if len(r.Faults) > 0 {
+		return invalid{fmt.Errorf("%d of its batches can give no receipts", len(r.Faults))}
+	}
+	return err
+}

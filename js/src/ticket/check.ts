@@ -1,0 +1,40 @@
+// Comparing a folder's batches with their stamps, with nothing sent or written.
+import type { CallOptions, Client } from "../client/client.js";
+import { claimIn, type Folder, isNotOurFolder, namesIn, NoDraws, waitingIn } from "./folder.js";
+import { NOT_OURS, registeredIn } from "./held.js";
+import { checkExists } from "./original.js";
+import { idOf } from "./parts.js";
+
+/** What a folder is good for. */
+export interface Report {
+  /** How many batches have all the draws that the chain holds for them, and how many draws those are. */
+  whole: number;
+  tickets: number;
+  /** How many are not registered yet. The original may have sold more of these. */
+  waiting: number;
+  /** A line for each other batch, which names its file. */
+  faults: string[];
+}
+
+export async function checkFolder(client: Client, folder: Folder, options: CallOptions): Promise<Report> {
+  await checkExists(folder.dir);
+  const [waiting, report] = [await waitingIn(folder.dir), { whole: 0, tickets: 0, waiting: 0, faults: [] as string[] }];
+  const names = [...(await namesIn(`${folder.dir}/done`)), ...(await namesIn(`${folder.dir}/spare`))];
+  const check = async (claim: string) => {
+    const read = await folder.copiesOf(claim, waiting.get(claim)).catch((error: Error) => error);
+    if (isNotOurFolder(read)) throw read;
+    const stamp = await client.stamp(idOf({ claim }), options);
+    if (read instanceof NoDraws && !stamp.claim) return;
+    if (read instanceof Error) return report.faults.push(read.message);
+    if (read.copies.length === 0) return report.faults.push(`${folder.path("done", claim)}: ${NOT_OURS}`);
+    if (!stamp.final) return report.waiting++;
+    if (!stamp.claim) return report.faults.push(`${read.copies[0].path}: it was not registered in time`);
+    const whole = registeredIn(read.copies, stamp.claim);
+    if (whole instanceof Error) return report.faults.push(whole.message);
+    [report.whole, report.tickets] = [report.whole + 1, report.tickets + whole.draws.size];
+  };
+  const claims = [...new Set([...waiting.keys(), ...names.flatMap((name) => claimIn(name) ?? [])])];
+  while (claims.length > 0) await Promise.all(claims.splice(-8).map(check));
+  report.faults.sort();
+  return report;
+}

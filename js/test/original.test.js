@@ -1,0 +1,145 @@
+import assert from "node:assert/strict";
+import { execSync } from "node:child_process";
+import * as fs from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { Chain } from "tallyglass";
+import { Organiser } from "tallyglass/draw";
+import { Office } from "tallyglass/office";
+import { blockTime } from "../dist/ticket/claims.js";
+import { vectors } from "./vectors.js";
+
+const all = vectors("tickets");
+const chain = Chain.restore(all.info, all.chain);
+const organiser = Organiser.load(all.organiser);
+const dice = { method: "integers", count: 1, range: { min: 1, max: 6 } };
+const HEAD_START = Math.max(4 * blockTime(chain), 15_000);
+
+/** The folder "live" has stopped with an open batch, and a shell's line has run before its last sale. */
+async function stall(t, copying = "cp -a live copy") {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: +chain.due(1000) });
+  t.mock.method(console, "warn", () => {});
+  const [root, sent, offices] = [fs.mkdtempSync(join(tmpdir(), "tallyglass-")), [], []];
+  t.after(() => Promise.all(offices.map((office) => office.close())).then(() => fs.rmSync(root, { recursive: true })));
+  const client = {
+    chain,
+    lookahead: async () => {},
+    latest: async () => ({ round: chain.roundAt(Date.now()) }),
+    register: (claim) => new Promise(() => sent.push(claim)),
+    stamp: () => new Promise(() => {}),
+  };
+  const s = {
+    client,
+    sent,
+    path: (name) => join(root, name),
+    shell: (line) => execSync(`set -e; ${line}`, { cwd: root, encoding: "utf8" }),
+    open: async (name) => offices[offices.push(await Office.open(client, organiser, s.path(name))) - 1],
+    /** Lets time pass, and gives the count of draws in each claim that has been sent. */
+    async pass(time) {
+      t.mock.timers.tick(time);
+      await setImmediate();
+      return sent.map((claim) => parseInt(claim.slice(360, 368), 16));
+    },
+  };
+  await (await s.open("used")).close();
+  const office = await s.open("live");
+  s.code = (await office.submit(dice)).ticket;
+  s.shell(copying);
+  await office.submit(dice);
+  await office.close();
+  return s;
+}
+
+for (const [name, copying] of Object.entries({
+  "by cp": "cp -a live copy",
+  "by tar": "mkdir copy; tar -cf - -C live . | tar -xf - -C copy",
+  "with only the spares": "cp -r live copy; rm -r copy/waiting",
+  "with a mark that is emptied": "cp -r live copy; for mark in copy/original*; do : >$mark; done",
+  "into a folder that was used": "mv used copy; cp -Ru live/. copy",
+  "where a used one was removed": "rm -r used; cp -a live copy",
+})) {
+  test(`a copy ${name} registers and sells nothing`, async (t) => {
+    const s = await stall(t, copying);
+    const standby = await s.open("copy");
+    assert.deepEqual(await s.pass(2 * HEAD_START), []);
+    await assert.rejects(standby.submit(dice), { code: "unavailable", message: /is a copy.*take-over/ });
+    assert.equal(standby.isCopy, true);
+  });
+}
+
+test("files that reach a running office are not registered", async (t) => {
+  const s = await stall(t);
+  const standby = await s.open("used");
+  s.shell("cp -R copy/. used");
+  await assert.rejects(standby.prove(s.code, { signal: AbortSignal.abort() }), { name: "AbortError" });
+  assert.deepEqual(await s.pass(2 * HEAD_START), []);
+});
+
+for (const [name, [change, waits]] of Object.entries({
+  "after a restart": ["true"],
+  "after a move": ["mkdir far; mv live far/away; ln -s far/away live"],
+  "with new modes and times": ["chmod -R g+r live; touch live live/*"],
+  "after a restore over it": ["tar -cf - -C copy . | tar -xf - -C live"],
+  "after a reboot or remount": [`for mark in live/original*; do echo '{"mount":"another 7"}' >$mark; done`, true],
+  "with a damaged mark": ["for mark in live/original*; do : >$mark; done", true],
+  "from an earlier release": ["rm live/original*", true],
+  "where no birth was told": ["mark=$(echo live/original*); mv $mark ${mark%-*}-0"],
+})) {
+  test(`the original goes on by itself ${name}`, async (t) => {
+    const s = await stall(t);
+    s.shell(change);
+    const office = await s.open("live");
+    assert.deepEqual(await s.pass(0), waits || process.platform !== "linux" ? [] : [2]);
+    assert.deepEqual(await s.pass(HEAD_START), [2]);
+    await office.submit(dice);
+  });
+}
+
+test("a new folder with the original's inode is a copy", { skip: process.platform !== "linux" }, async (t) => {
+  const s = await stall(t);
+  const { ino, birthtimeNs } = fs.statSync(s.path("copy"), { bigint: true });
+  if (birthtimeNs === 0n) return t.skip("this file system tells no birth");
+  s.shell(`mv copy/original* copy/original-${ino}-${birthtimeNs - 1n}`);
+  assert.equal((await s.open("copy")).isCopy, true);
+});
+
+test("a copy that takes over lets the seller go first", async (t) => {
+  const s = await stall(t);
+  await assert.rejects(Office.takeOver(s.path(".")), /no office's folder/);
+  await Office.takeOver(s.path("copy"));
+  await (await s.open("copy")).close(); // a restart does not end the wait
+  const office = await s.open("copy");
+  assert.deepEqual(await s.pass(HEAD_START - 1), []);
+  assert.deepEqual(await s.pass(1), [1]);
+  await office.submit(dice);
+  s.shell("cp -Ru copy/. live");
+  assert.equal((await s.open("live")).isCopy, true);
+});
+
+test("an old batch does not wait after a take-over", async (t) => {
+  const s = await stall(t);
+  await s.pass(60_000 + HEAD_START);
+  await Office.takeOver(s.path("copy"));
+  await s.open("copy");
+  assert.deepEqual(await s.pass(0), [1]);
+});
+
+test("a check sends and writes nothing", async (t) => {
+  const s = await stall(t, "cp -a live copy; rm copy/lock copy/waiting/*.1");
+  const check = (name, key = organiser) => Office.check(s.client, key, s.path(name));
+  const before = s.shell("ls -lR");
+  const { stamp } = s.client;
+  s.client.stamp = async () => ({ final: false });
+  assert.deepEqual(await check("copy"), { whole: 0, tickets: 0, waiting: 1, faults: [] });
+  assert.deepEqual([await s.pass(2 * HEAD_START), s.shell("ls -lR")], [[], before]);
+  s.client.stamp = stamp;
+  await s.open("live");
+  const [count] = await s.pass(HEAD_START);
+  s.client.stamp = async () => ({ final: true, claim: { count, root: s.sent[0].slice(232, 296) } });
+  assert.deepEqual(await check("live"), { whole: 1, tickets: 2, waiting: 0, faults: [] });
+  assert.match((await check("copy")).faults[0], /lacks draws/);
+  await assert.rejects(check("live", Organiser.generate()), { code: "invalid" });
+  await assert.rejects(check("."), /no office's folder/);
+});

@@ -1,0 +1,100 @@
+package ticket
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/draw"
+)
+
+// A Report says what a folder is good for.
+type Report struct {
+	// Whole is how many batches have all the draws that the chain holds for them, and Tickets how many those are.
+	Whole   int `json:"whole"`
+	Tickets int `json:"tickets"`
+	// Waiting is how many are not registered yet. The original may have sold more of these.
+	Waiting int `json:"waiting"`
+	// Faults has a line for each other batch, which names its file.
+	Faults []string `json:"faults"`
+}
+
+// Check compares each batch in an office's folder, or in a backup of one, with its stamp. It sends no claim, writes
+// nothing and takes no lock, so it is safe at any time. It cannot tell of a batch that the folder lacks altogether.
+func Check(ctx context.Context, c *client.Client, organiser *draw.Organiser, dir string) (*Report, error) {
+	f := &folder{dir: dir, organiser: organiser, chain: c.Chain().Hash()}
+	if err := f.checkExists(); err != nil {
+		return nil, err
+	}
+	waiting, err := f.waiting()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	ids := slices.Collect(maps.Keys(waiting))
+	for _, state := range []string{retiredDir, spareDir} {
+		names, err := f.namesIn(state)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for name := range names {
+			if id, ok := idIn(name); ok {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.SortFunc(ids, func(a, b beacon.DrawID) int { return bytes.Compare(a[:], b[:]) })
+	ids = slices.Compact(ids)
+	each := make([]Report, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for i, id := range ids {
+		group.Go(func() (err error) {
+			each[i], err = f.check(ctx, c, id, waiting[id])
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	all := &Report{Faults: []string{}}
+	for _, r := range each {
+		all.Whole, all.Tickets, all.Waiting = all.Whole+r.Whole, all.Tickets+r.Tickets, all.Waiting+r.Waiting
+		all.Faults = append(all.Faults, r.Faults...)
+	}
+	return all, nil
+}
+
+func (f *folder) check(ctx context.Context, c *client.Client, id beacon.DrawID, waiting []string) (Report, error) {
+	if ctx.Err() != nil {
+		return Report{}, ctx.Err()
+	}
+	copies, unread := f.copiesOf(id, waiting)
+	if isNotOurFolder(unread) {
+		return Report{}, unread
+	}
+	stamp, err := c.Stamp(ctx, id)
+	switch {
+	case err != nil:
+		return Report{}, err
+	case stamp.Claim == nil && errors.Is(unread, draw.ErrNoDraws): // which a crash in the first write leaves
+		return Report{}, nil
+	case unread != nil:
+		return Report{Faults: []string{unread.Error()}}, nil
+	case !stamp.Final:
+		return Report{Waiting: 1}, nil
+	case stamp.Claim == nil:
+		return Report{Faults: []string{copies[0].path + ": it was not registered in time"}}, nil
+	}
+	_, registered, err := registeredIn(copies, stamp)
+	if err != nil {
+		return Report{Faults: []string{err.Error()}}, nil
+	}
+	return Report{Whole: 1, Tickets: registered.Len()}, nil
+}
