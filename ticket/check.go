@@ -72,17 +72,14 @@ func Check(ctx context.Context, c *client.Client, organiser *draw.Organiser, dir
 }
 
 func (f *folder) check(ctx context.Context, c *client.Client, id beacon.DrawID, waiting []string) (Report, error) {
-	if ctx.Err() != nil {
-		return Report{}, ctx.Err()
+	stamp, err := c.Stamp(ctx, id) // first, or a batch that is still selling could seem short
+	if err != nil {
+		return Report{}, err
 	}
 	copies, unread := f.copiesOf(id, waiting)
-	if isNotOurFolder(unread) {
-		return Report{}, unread
-	}
-	stamp, err := c.Stamp(ctx, id)
 	switch {
-	case err != nil:
-		return Report{}, err
+	case isNotOurFolder(unread):
+		return Report{}, unread
 	case stamp.Claim == nil && errors.Is(unread, draw.ErrNoDraws): // which a crash in the first write leaves
 		return Report{}, nil
 	case unread != nil:

@@ -21,9 +21,9 @@ export async function checkFolder(client: Client, folder: Folder, options: CallO
   const [waiting, report] = [await waitingIn(folder.dir), { whole: 0, tickets: 0, waiting: 0, faults: [] as string[] }];
   const names = [...(await namesIn(`${folder.dir}/done`)), ...(await namesIn(`${folder.dir}/spare`))];
   const check = async (claim: string) => {
+    const stamp = await client.stamp(idOf({ claim }), options); // first, or a batch that is selling could seem short
     const read = await folder.copiesOf(claim, waiting.get(claim)).catch((error: Error) => error);
     if (isNotOurFolder(read)) throw read;
-    const stamp = await client.stamp(idOf({ claim }), options);
     if (read instanceof NoDraws && !stamp.claim) return;
     if (read instanceof Error) return report.faults.push(read.message);
     if (read.copies.length === 0) return report.faults.push(`${folder.path("done", claim)}: ${NOT_OURS}`);
