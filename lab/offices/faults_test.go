@@ -250,6 +250,7 @@ func (s *shop) rival(l language, dir string) *process {
 
 // copyBeside keeps the original paused for longer than any office would wait for it.
 func copyBeside(s *shop) {
+	s.collect(s.sold()[:1]) // so that the copy has a batch that is registered
 	copied := s.shortCopy()
 	s.command("check", "--chain", s.chain, "--url", s.urls[0], "--url", s.urls[1], copied)
 	for _, l := range []language{s.language, s.language.other()} {
@@ -263,7 +264,14 @@ func copyBeside(s *shop) {
 		time.Sleep(silence)
 		rival.end(syscall.SIGTERM)
 	}
-	must(0, s.office.Load().Process.Signal(syscall.SIGCONT))
+	s.wake()
+}
+
+func (s *shop) wake() {
+	if office := s.office.Load(); office.Process.Signal(syscall.SIGCONT) != nil {
+		<-office.ended
+		s.Fatalf("the paused office has ended: %v", office.ProcessState)
+	}
 }
 
 // takeOverBeside lets the rival have a start of some blocks, as if the original's batch were still open.
@@ -274,7 +282,7 @@ func takeOverBeside(s *shop) {
 		s.Errorf("a copy that has taken over answers a sale with %d %s", status, answer)
 	}
 	time.Sleep(5 * block)
-	must(0, s.office.Load().Process.Signal(syscall.SIGCONT))
+	s.wake()
 }
 
 // restoredInPlace puts an old copy over the folder of an office that was killed while a batch in that copy still sold.

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -126,8 +127,15 @@ func (s *shop) launch(l language, tree string) *process {
 		}
 	}
 	p.Stdout, p.Stderr, p.SysProcAttr = &p.said, &p.said, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(0, p.Start())
-	go func() { p.Wait(); close(p.ended) }()
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread() // the kernel kills a child when the thread that forked it ends
+		defer runtime.UnlockOSThread()
+		started <- p.Start()
+		p.Wait()
+		close(p.ended)
+	}()
+	must(0, <-started)
 	s.Cleanup(func() {
 		if p.end(syscall.SIGKILL); s.Failed() {
 			s.Logf("an office in %s said:\n%s", l, p.said.Bytes()[max(0, p.said.Len()-1000):])
