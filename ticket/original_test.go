@@ -88,6 +88,9 @@ func TestACopyRegistersAndSellsNothing(t *testing.T) {
 		"where a used one was removed": "rm -r used; cp -a live copy",
 	} {
 		t.Run(name, func(t *testing.T) {
+			if testing.Short() && name != "by cp" {
+				t.Skip("one kind of copy shows the races")
+			}
 			withStall(t, copying, func(s *stall) {
 				standby := s.open("copy")
 				_, err := standby.Submit(dice, nil)
@@ -136,6 +139,9 @@ func TestTheOriginalGoesOnByItself(t *testing.T) {
 		"with a mark's half-written": {"touch live/original-1-2.tmp", false},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if testing.Short() && test.change != reboot {
+				t.Skip("one kind of start shows the races")
+			}
 			withStall(t, "cp -a live copy", func(s *stall) {
 				s.shell(test.change)
 				office := s.open("live")
