@@ -28,7 +28,7 @@ type file struct {
 	folder *folder
 	draws  *draw.Batch
 	path   string
-	twin   string // only the write that is under way may change it
+	twin   string // while a write is under way, only that may change it
 
 	mu      sync.Mutex
 	saved   int           // how many draws are on the disk
@@ -61,6 +61,7 @@ func (f *file) end(wait time.Duration) (saved int, isExact bool) {
 }
 
 // mend writes the saved draws again if the file, its twin or its spare has been shortened or removed, as by a restore.
+// The batch has ended by then, and the twin's last name says so.
 func (f *file) mend() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -68,6 +69,9 @@ func (f *file) mend() {
 		return
 	}
 	defer f.folder.keepSpare(f.draws.ID(), f.path)
+	last := twinOf(f.path, f.saved) + lastSuffix
+	_ = os.Rename(f.twin, last) // or it is written below
+	f.twin = last
 	for _, path := range []string{f.path, f.twin} {
 		if info, err := os.Stat(path); err == nil && info.Size() >= f.size {
 			continue

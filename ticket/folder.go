@@ -31,7 +31,7 @@ import (
 // meanwhile may find it in neither, so it is also in spareDir, from its first sale and for good.
 const waitingDir, retiredDir, spareDir = "waiting", "done", "spare"
 
-const batchSuffix, spareSuffix, minuteLayout = ".jsonl", ".spare", "20060102-1504"
+const batchSuffix, spareSuffix, lastSuffix, minuteLayout = ".jsonl", ".spare", ".last", "20060102-1504"
 
 // batchName also fits the names that programs give to a second copy of a file.
 var batchName = regexp.MustCompile(`(\d{8}-\d{4})-([0-9a-f]{40})`)
@@ -206,7 +206,7 @@ func (f *folder) copiesOf(id beacon.DrawID, waiting []string) ([]batchCopy, erro
 // and one that can get none is still claimed, or it would be void.
 func (f *folder) keepTwin(id beacon.DrawID, c batchCopy) {
 	twin := twinOf(f.pathOf(waitingDir, id), c.draws.Len())
-	for _, path := range []string{f.pathOf(retiredDir, id), twin} {
+	for _, path := range []string{f.pathOf(retiredDir, id), twin, twin + lastSuffix} {
 		if _, err := os.Lstat(path); err == nil {
 			return
 		}

@@ -41,6 +41,10 @@ func lockFolder(ctx context.Context, dir string) (*folderLock, error) {
 		}
 		_ = syscall.Rmdir(l.file.Path()) // which spares the file of an office that has come first
 	}
+	// An overlay file system gives a folder a new birth at its first write, which must come before its mark is read.
+	if file, err := os.OpenFile(l.file.Path(), os.O_WRONLY, 0); err == nil {
+		file.Close()
+	}
 	waiting, cancel := context.WithTimeout(ctx, lockWait)
 	defer cancel()
 	var err error

@@ -196,6 +196,16 @@ func (o *Office) isOpenTooLong() bool {
 	return o.open != nil && time.Since(o.open.begun) > o.blocks(longestOpen)
 }
 
+// claimsSent counts those that await their stamps. One that awaits its turn must not hold later sales back.
+func (o *Office) claimsSent() (count int) {
+	for b := range o.unstamped {
+		if time.Until(b.turn) <= 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // nextCut returns when the next batch is to be cut, and the first round of the block that it is for.
 func nextCut(chain *beacon.Chain, now time.Time) (time.Time, uint64) {
 	rounds, period := chain.RoundsPerBlock(), chain.Period()
@@ -213,7 +223,7 @@ func (o *Office) keepTime() {
 			return
 		}
 		o.mu.Lock()
-		if len(o.unstamped) < mostUnstamped || o.isOpenTooLong() {
+		if o.claimsSent() < mostUnstamped || o.isOpenTooLong() {
 			o.cut()
 		}
 		for id, b := range o.batches {

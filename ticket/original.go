@@ -85,12 +85,15 @@ func (f *folder) writeMark(path string, here place) (since int64, _ error) {
 	return since, durable.ReplaceShared(path, bytes.NewReader(text), 0o644) // root may write it for an office
 }
 
-// turn returns when a batch that was read from the folder may be claimed. An old one, by its ID, need not wait.
-// A healthy seller needs four blocks to cut a batch and get it into one, with one to spare.
-func (o *Office) turn(id beacon.DrawID) time.Time {
-	chain := o.client.Chain()
+// turn returns when a batch that was read from the folder may be claimed. It need not wait if its seller has ended it,
+// or if it is old by its ID. A healthy seller needs four blocks to cut a batch and get it into one, with one to spare.
+func (o *Office) turn(id beacon.DrawID, draws int) time.Time {
+	if _, err := os.Lstat(twinOf(o.folder.pathOf(waitingDir, id), draws) + lastSuffix); err == nil {
+		return time.Time{}
+	}
+	chain, wait := o.client.Chain(), min(max(o.blocks(4), silence), o.blocks(registry.Window/4))
 	begun := id.Closes().Add(min(time.Minute, o.blocks(registry.Window/2)) + draw.Notice(chain) - chain.Lookahead())
-	return time.UnixMilli(min(o.since, begun.UnixMilli(), time.Now().UnixMilli())).Add(max(o.blocks(4), silence))
+	return time.UnixMilli(min(o.since, begun.UnixMilli(), time.Now().UnixMilli())).Add(wait)
 }
 
 // TakeOver makes a copy of an office's folder the original, so that the next office in it sells and registers.

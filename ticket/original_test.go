@@ -17,9 +17,12 @@ import (
 
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
-// A stall is a folder "live" whose office has stopped with an open batch. Its copy "copy" lacks the last sale.
+// A stall is a folder "live" whose office was killed with an open batch. Its copy "copy" lacks the last sale.
 type stall struct {
 	*testing.T
 	client    *client.Client
@@ -28,6 +31,11 @@ type stall struct {
 	root      string
 	codes     []draw.Code
 }
+
+const (
+	asIfKilled = `for twin in live/waiting/*.last; do mv $twin ${twin%.last}; done`
+	reboot     = `for mark in live/original*; do echo '{"mount":"another 7"}' >$mark; done`
+)
 
 // withStall runs a shell's line in the middle of the sales.
 func withStall(t *testing.T, copying string, use func(*stall)) {
@@ -42,6 +50,7 @@ func withStall(t *testing.T, copying string, use func(*stall)) {
 		s.shell(copying)
 		s.codes = append(s.codes, must(office.Submit(dice, nil)).Code)
 		must(0, office.Close())
+		s.shell(asIfKilled)
 		if s.codes[0].ID() != s.codes[1].ID() || s.link.sent() > 0 {
 			t.Fatal("the batch was cut")
 		}
@@ -123,7 +132,6 @@ func TestFilesThatReachARunningOfficeAreNotRegistered(t *testing.T) {
 
 func TestTheOriginalGoesOnByItself(t *testing.T) {
 	t.Parallel()
-	const reboot = `for mark in live/original*; do echo '{"mount":"another 7"}' >$mark; done`
 	for name, test := range map[string]struct {
 		change string
 		waits  bool
@@ -153,6 +161,60 @@ func TestTheOriginalGoesOnByItself(t *testing.T) {
 				s.needReceipts("live")
 			})
 		})
+	}
+}
+
+// sellAndReboot leaves one more open batch in "live", and runs a shell's line once its office is closed.
+func (s *stall) sellAndReboot(line string) {
+	s.shell(reboot)
+	office := s.open("live")
+	s.codes = append(s.codes, must(office.Submit(dice, nil)).Code)
+	must(0, office.Close())
+	s.shell(line + "; " + reboot)
+}
+
+func TestABatchThatItsSellerEndedWaitsForNobody(t *testing.T) {
+	withStall(t, "true", func(s *stall) {
+		s.sellAndReboot("true")
+		s.open("live")
+		if s.pass(silence / 3); s.link.sent() != 1 {
+			s.Errorf("%d claims are sent, of one batch that was ended and one that was not", s.link.sent())
+		}
+	})
+}
+
+func TestAnEndedBatchThatIsCopiedInPartWaits(t *testing.T) {
+	withStall(t, "cp -a live copy", func(s *stall) {
+		s.shell("for twin in copy/waiting/*.1; do cp $twin ${twin%.1}.2.last; done")
+		must(0, TakeOver(s.Context(), s.path("copy")))
+		if s.open("copy"); s.pass(silence / 3) {
+			s.Error("its claim comes first")
+		}
+	})
+}
+
+func TestClaimsThatAwaitTheirTurnHoldNoLaterSaleBack(t *testing.T) {
+	withStall(t, "true", func(s *stall) {
+		s.sellAndReboot(asIfKilled)
+		must(s.open("live").Submit(dice, nil))
+		if s.pass(silence / 3); s.link.sent() != 1 {
+			s.Errorf("%d claims are sent, and not just the new batch's", s.link.sent())
+		}
+	})
+}
+
+func TestATurnComesWellWithinTheWindow(t *testing.T) {
+	t.Parallel()
+	for _, period := range []int64{20, 100, 400, 12_000, 60_000} {
+		chain := chaintest.New(1, 4, spec.Params{StartMS: 1e12, PeriodMS: period, RoundsPerEpoch: 1, EpochsPerBlock: 1,
+			LookaheadMS: 4 * period}).Reader()
+		o := &Office{client: must(client.New(chain, []string{"http://127.0.0.1:1"})), folder: &folder{dir: t.TempDir()},
+			since: time.Now().UnixMilli()}
+		id := draw.NewOrganiser().NewBatch(chain, time.UnixMilli(1e12).Add(time.Hour)).ID()
+		lastBegun := chain.Due(chain.EarliestRound(id) + registry.Window - 1).Add(-chain.Lookahead())
+		if left := lastBegun.Sub(o.turn(id, 1)); left < o.blocks(60) {
+			t.Errorf("with blocks of %d ms, a claim has %v left", period, left)
+		}
 	}
 }
 

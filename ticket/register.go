@@ -162,7 +162,7 @@ func (o *Office) recall(id beacon.DrawID) (*batch, error) {
 	}
 	isCopy, isRetired := others != nil || o.copied != nil, copies[0].path == o.folder.pathOf(retiredDir, id)
 	b := newBatch()
-	b.id, b.copies, b.turn = id, copies, o.turn(id)
+	b.id, b.copies, b.turn = id, copies, o.turn(id, copies[0].draws.Len())
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.ctx.Err() != nil {

@@ -8,7 +8,8 @@ import { setImmediate } from "node:timers/promises";
 import { Chain } from "tallyglass";
 import { Organiser } from "tallyglass/draw";
 import { Office } from "tallyglass/office";
-import { blockTime } from "../dist/ticket/claims.js";
+import { blockTime, lookahead } from "../dist/ticket/claims.js";
+import { turnOf } from "../dist/ticket/original.js";
 import { vectors } from "./vectors.js";
 
 const all = vectors("tickets");
@@ -17,7 +18,10 @@ const organiser = Organiser.load(all.organiser);
 const dice = { method: "integers", count: 1, range: { min: 1, max: 6 } };
 const HEAD_START = Math.max(4 * blockTime(chain), 15_000);
 
-/** The folder "live" has stopped with an open batch, and a shell's line has run before its last sale. */
+const AS_IF_KILLED = "for twin in live/waiting/*.last; do mv $twin ${twin%.last}; done";
+const REBOOT = `for mark in live/original*; do echo '{"mount":"another 7"}' >$mark; done`;
+
+/** The office in "live" was killed with an open batch, and a shell's line has run before its last sale. */
 async function stall(t, copying = "cp -a live copy") {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: +chain.due(1000) });
   t.mock.method(console, "warn", () => {});
@@ -49,6 +53,7 @@ async function stall(t, copying = "cp -a live copy") {
   s.shell(copying);
   await office.submit(dice);
   await office.close();
+  s.shell(AS_IF_KILLED);
   return s;
 }
 
@@ -82,7 +87,7 @@ for (const [name, [change, waits]] of Object.entries({
   "after a move": ["mkdir far; mv live far/away; ln -s far/away live"],
   "with new modes and times": ["chmod -R g+r live; touch live live/*"],
   "after a restore over it": ["tar -cf - -C copy . | tar -xf - -C live"],
-  "after a reboot or remount": [`for mark in live/original*; do echo '{"mount":"another 7"}' >$mark; done`, true],
+  "after a reboot or remount": [REBOOT, true],
   "with a damaged mark": ["for mark in live/original*; do : >$mark; done", true],
   "from an earlier release": ["rm live/original*", true],
   "where no birth was told": ["mark=$(echo live/original*); mv $mark ${mark%-*}-0"],
@@ -96,6 +101,45 @@ for (const [name, [change, waits]] of Object.entries({
     await office.submit(dice);
   });
 }
+
+/** Leaves one more open batch in "live", and runs a shell's line once its office is closed. */
+async function sellAndReboot(s, line) {
+  s.shell(REBOOT);
+  const office = await s.open("live");
+  await office.submit(dice);
+  await office.close();
+  s.shell(`${line}; ${REBOOT}`);
+}
+
+test("a batch that its seller ended waits for nobody", async (t) => {
+  const s = await stall(t);
+  await sellAndReboot(s, "true");
+  await s.open("live");
+  assert.deepEqual(await s.pass(0), [1]);
+});
+
+test("an ended batch that is copied in part waits", async (t) => {
+  const s = await stall(t);
+  s.shell("for twin in copy/waiting/*.1; do cp $twin ${twin%.1}.2.last; done");
+  await Office.takeOver(s.path("copy"));
+  await s.open("copy");
+  assert.deepEqual(await s.pass(0), []);
+});
+
+test("claims that await their turn hold no later sale back", { timeout: 60_000 }, async (t) => {
+  const s = await stall(t);
+  await sellAndReboot(s, AS_IF_KILLED);
+  const office = await s.open("live");
+  const { ticket } = await office.submit(dice);
+  await s.pass(blockTime(chain) + 1);
+  await office.prove(ticket);
+  assert.deepEqual(await s.pass(0), [1]);
+});
+
+test("a turn comes well within the window, however short the blocks", () => {
+  const quick = { info: chain.info, committees: chain.committees, lineage: chain.lineage, period: 10 };
+  assert.ok(turnOf(quick, Infinity, "00000000") <= 5020 + 192 * blockTime(quick) - lookahead(chain));
+});
 
 test("a new folder with the original's inode is a copy", { skip: process.platform !== "linux" }, async (t) => {
   const s = await stall(t);

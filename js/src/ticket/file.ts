@@ -54,6 +54,7 @@ export async function writeWhole(path: string, bytes: Uint8Array, mode?: number)
 }
 
 export const twinOf = (path: string, draws: number) => `${path}.${draws}`;
+export const lastTwinOf = (path: string, draws: number) => `${twinOf(path, draws)}.last`;
 
 async function shorten(path: string, size: number): Promise<void> {
   if ((await lstat(path)).size < size) return;
@@ -111,9 +112,15 @@ export class BatchFile {
     return { saved: this.#saved, isExact: !this.#failure || (!this.#writing && !this.#isLong) };
   }
 
-  /** Writes the saved draws again if the file, its twin or its spare has been shortened or removed, as by a restore. */
+  /**
+   * Writes the saved draws again if the file, its twin or its spare has been shortened or removed, as by a restore. The
+   * batch has ended by then, and the twin's last name says so.
+   */
   async mend(): Promise<void> {
     if (this.#writing) return;
+    const last = lastTwinOf(this.path, this.#saved);
+    await rename(this.#twin, last).catch(() => {}); // or it is written below
+    this.#twin = last;
     for (const path of [this.path, this.#twin]) {
       const size = await sizeOf(path);
       if (size >= this.#size) continue;

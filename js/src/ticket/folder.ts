@@ -5,7 +5,7 @@ import type { Organiser } from "../draw/organiser.js";
 import { hasCode, malformed, TallyglassError, within } from "../errors.js";
 import { MINUTE } from "../registry/id.js";
 import { Batch } from "./batch.js";
-import { extend, sync, twinOf, writeWhole } from "./file.js";
+import { extend, lastTwinOf, sync, twinOf, writeWhole } from "./file.js";
 import { type FolderLock, lockFolder } from "./lock.js";
 import { idOf } from "./parts.js";
 
@@ -131,12 +131,18 @@ export class Folder {
   async #keepTwin({ claim, size }: Batch, file: Uint8Array): Promise<void> {
     const twin = twinOf(this.path("waiting", claim), size);
     for (const path of [this.path("done", claim), twin]) if (await lstat(path).catch(() => false)) return;
+    if (await this.hasEnded(claim, size)) return;
     try {
       await this.make();
       await writeWhole(twin, file);
     } catch (error) {
       console.warn(`a restore before its stamp could destroy a batch: ${(error as Error).message}`);
     }
+  }
+
+  /** Whether its seller has ended a batch at so many draws. */
+  async hasEnded(claim: string, size: number): Promise<boolean> {
+    return !!(await lstat(lastTwinOf(this.path("waiting", claim), size)).catch(() => false));
   }
 
   /** It passes over files that are missing, or the same as an earlier one. */

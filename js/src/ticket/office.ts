@@ -225,9 +225,11 @@ export class Office {
     const copies = await this.#folder.read(claim);
     // Another office's files may have come since the folder was opened.
     const since = (await marksIn(this.#folder.dir)).others.length > 0 ? undefined : this.#since;
-    this.#life.signal.throwIfAborted();
     if (copies.length === 0) return undefined;
-    const held = new Held(claim, copies, since === undefined ? Infinity : turnOf(this.#client.chain, since, claim));
+    const hasEnded = await this.#folder.hasEnded(claim, copies[0].batch!.size);
+    this.#life.signal.throwIfAborted();
+    const turn = since === undefined ? Infinity : turnOf(this.#client.chain, hasEnded ? 0 : since, claim);
+    const held = new Held(claim, copies, turn);
     this.#held.set(claim, held);
     if (copies[0].path !== this.#folder.path("done", claim)) {
       if (since !== undefined) this.#await(held);
@@ -254,7 +256,9 @@ export class Office {
     for (;;) {
       await sleep(nextCut(this.#client.chain, Date.now()).at + 1 - Date.now(), signal);
       signal.throwIfAborted();
-      if (this.#unstamped.size < MOST_UNSTAMPED || this.#isOpenTooLong()) this.#cut();
+      // A claim that awaits its turn must not hold later sales back.
+      const sent = [...this.#unstamped].filter(({ turn }) => turn <= Date.now());
+      if (sent.length < MOST_UNSTAMPED || this.#isOpenTooLong()) this.#cut();
       for (const [claim, { used }] of this.#held) {
         if (used && Date.now() - used > KEPT_IN_MEMORY) this.#held.delete(claim);
       }

@@ -72,7 +72,7 @@ export const copied = (dir: string) =>
 export function turnOf(chain: Chain, since: number, claim: string): number {
   const [closes, block] = [parseInt(claim.slice(0, 8), 16) * MINUTE, blockTime(chain)];
   const begun = closes + Math.min(MINUTE, (WINDOW / 2) * block) + closingGap(chain) - lookahead(chain);
-  return Math.min(since, begun, Date.now()) + Math.max(4 * block, SILENCE);
+  return Math.min(since, begun, Date.now()) + Math.min(Math.max(4 * block, SILENCE), (WINDOW / 4) * block);
 }
 
 /** Keeps a mistyped name from passing for an office that has sold nothing. */
