@@ -691,6 +691,9 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [ZO2](bugs/ZO2-large-receipts-taken-for-a-list.md) | The page was red for a large batch's true receipts | fixed | a tester |
 | [US1](bugs/US1-opened-backup-withholds-tickets.md) | A backup that was opened during sales withheld the later tickets | fixed | a tester |
 | [US4](bugs/US4-notice-of-zero.md) | `/next` took a notice of 0 for a second | fixed | a tester |
+| [OC1](bugs/OC1-overlay-makes-the-original-a-copy.md) | On an overlay file system, an office in Go took its own folder for a copy | fixed | a tester |
+| [OC2](bugs/OC2-wait-delays-too-much.md) | The wait for a seller delayed results after an orderly reboot, and later sales too | fixed | a tester |
+| [OC3](bugs/OC3-snapshot-beside-a-stopped-seller.md) | A snapshot that is opened beside a stopped seller withholds later sales | open | a review |
 | [YT1](bugs/YT1-claim-outruns-its-twin.md) | After a kill, a restart and a restore, no ticket of a batch had a receipt | fixed | a tester |
 | [YT2](bugs/YT2-closed-pipe-ends-a-command.md) | A closed pipe ended a command between showing a code and registering it | fixed | a tester |
 | [YH2](bugs/YH2-member-with-no-seat-takes-rounds-back.md) | A member with no seat, an old disk and a slow clock took rounds back | fixed | a review |

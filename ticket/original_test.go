@@ -20,6 +20,7 @@ import (
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // A stall is a folder "live" whose office was killed with an open batch. Its copy "copy" lacks the last sale.
@@ -285,6 +286,8 @@ func TestACheckSendsAndWritesNothing(t *testing.T) {
 			}
 		}
 		need("copy", `{"whole":0,"tickets":0,"waiting":1,"faults":[]}`)
+		s.shell("cp -R copy crashed; for file in crashed/*/*; do : >$file; done")
+		need("crashed", `{"whole":0,"tickets":0,"waiting":0,"faults":[]}`)
 		if s.pass(2 * silence) {
 			s.Error("a check sends a claim")
 		}
@@ -292,6 +295,10 @@ func TestACheckSendsAndWritesNothing(t *testing.T) {
 		s.open("live")
 		synctest.Wait()
 		need("live", `{"whole":1,"tickets":2,"waiting":0,"faults":[]}`)
+		for _, state := range []string{retiredDir, spareDir} {
+			s.shell(fmt.Sprintf("mkdir only-%s; cp -R live/%[1]s only-%[1]s", state))
+			need("only-"+state, `{"whole":1,"tickets":2,"waiting":0,"faults":[]}`)
+		}
 		need("copy", "lacks draws")
 		must(0, os.RemoveAll(s.path("copy/spare")))
 		s.shell("for file in copy/waiting/*; do : >$file; done")
@@ -302,5 +309,29 @@ func TestACheckSendsAndWritesNothing(t *testing.T) {
 		if _, err := Check(s.Context(), s.client, s.organiser, s.root); err == nil {
 			s.Error("a folder that is no office's passes")
 		}
+	})
+}
+
+func TestACheckNamesABatchThatWasNeverRegistered(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits out a window")
+	}
+	withStall(t, "true", func(s *stall) {
+		must(s.client.Wait(s.Context(), s.client.Chain().EarliestRound(s.codes[0].ID())+2*registry.Window))
+		r := must(Check(s.Context(), s.client, s.organiser, s.path("live")))
+		if r.Whole+r.Waiting > 0 || !strings.Contains(fmt.Sprint(r.Faults), "not registered in time") {
+			s.Errorf("%+v", r)
+		}
+	})
+}
+
+// A disk's snapshot has a mark of its own place, from another mount. That counts as no mark does.
+func TestASnapshotBesideAStoppedSellerWithholdsNothing(t *testing.T) {
+	if known.Bug(t, "OC3", "draw 1: the ticket is withheld") {
+		return
+	}
+	withStall(t, "cp -a live copy; rm copy/original*", func(s *stall) {
+		must(s.open("copy").Result(s.Context(), s.codes[0], nil))
+		s.needReceipts("live")
 	})
 }
