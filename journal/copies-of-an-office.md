@@ -46,11 +46,11 @@ If those are the same, the lock is proof, and claims go at once. If not, or afte
 | --- | --- | --- |
 | At every start, with no mark at all | a healthy seller, but no stopped one | 48 s after every restart |
 | 18 blocks | any seller whose claims get through, since one with two stamps outstanding cuts only every 16 | 3.6 minutes after a quick reboot or an upgrade |
-| **4 blocks, under a new mount** | a healthy seller, which cuts at every block | 48 s after a quick reboot, an upgrade or a take-over |
+| **4 blocks, under a new mount** | a healthy seller, which cuts at every block | 48 s after a quick reboot from a crash, an upgrade or a take-over |
 
 On such a chain, a ticket that was sold just before a kill had its result 24 s after a restart, and 71 s after an upgrade from `e9cccf82`. An unmarked copy that was opened beside an office of `e9cccf82` cost none of 9 tickets (measured, one run each).
 
-**What is left.** A snapshot or a take-over still withholds later sales if the seller is stopped, cut off or slow for those four blocks. A clone of a running machine has the same boot, and does not wait.
+**What is left** is [OC3](bugs/OC3-snapshot-beside-a-stopped-seller.md). A snapshot or a take-over still withholds later sales if the seller is stopped, cut off or slow for those four blocks. A clone of a running machine has the same boot, and does not wait.
 
 ## The tests
 
@@ -59,3 +59,41 @@ With the rule taken out, all four cases lost tickets.
 
 The first form of that test asked the copy for a receipt from the very batch that the pause kept from being registered, and so waited out its window. Once, a paused office also died unasked.
 The likely cause is that the rig forked it from a thread that later ended, which kills the child. The rig now holds that thread.
+
+## A second person's trial
+
+Somebody who had not written the change tried it on real processes, with a relay and with Node. That found [OC1](bugs/OC1-overlay-makes-the-original-a-copy.md) and [OC2](bugs/OC2-wait-delays-too-much.md).
+
+**The wait.** Four members kept the timing of 120: a block a minute, and a lookahead of 382 s. A reboot was played by changing the mark's `mount`.
+These are the seconds from the first sale to the result, for a ticket sold before the stop and for one sold after the start (measured with the relay, one run each). The last column is from a later run, which began 5 s earlier in its block.
+
+| the stop | `e9cccf82` | the first form | with OC2 fixed |
+| --- | --- | --- | --- |
+| a kill, on the same mount | not run | 402, 402 | 407, 407 |
+| an orderly reboot | 402, 402 | 642, 402 | 407, 407 |
+| a kill and a reboot | not run | 642, 402 | 647, 407 |
+| three of those within seconds | 402, 462 | 642, 762 | 647, 407 |
+| an upgrade from `e9cccf82` | | 642, 402 | 647, 407 |
+
+Node gave the same, except that in the first run, on crowded cores, its later ticket came one block later in every case. No ticket was withheld, and repeated reboots did not lengthen the wait.
+So a crash with a reboot, or an upgrade, still costs the open batch four blocks. An earlier release does not say that its batch has ended, and without the wait its unmarked backups would withhold tickets again.
+
+We thought of noting an orderly end in the mark. But the next start would have to take that back, which a full disk can prevent and a restore can undo. That a batch has ended at N draws stays true in every copy, so it is in the twin's name.
+
+**The folders** (one run of each, in each language):
+
+| what was done | what happened |
+| --- | --- |
+| `cp -a`, `cp -al`, `rsync -a` or `tar` during sales, then the seller killed and the copy opened | The copy gave receipts and refused sales. The original then gave every receipt. |
+| `mv`, a symbolic link, a bind mount, an old backup copied over it, a remount of ext4 | It sold, and gave every receipt. |
+| `mv` to tmpfs, or removed and copied back | It was a copy until a take-over, and then gave every receipt. |
+| The guide's standby, with `rsync` five times a second, a kill and a take-over | 27 of 27 tickets had receipts. |
+| A snapshot of frozen ext4 on a loop device, opened beside the seller, with and without times of birth | 32 of 32 had receipts. |
+| That snapshot mounted read-only | `check` worked in both languages. A relay gave receipts. Node's office does not open there, since it opens `lock` for writing. |
+| A take-over killed at its first write, syncs, rename and removals, also in an unmarked folder | The folder was the original, or a copy that a second take-over made one. |
+| Three offices started at once | One sold, and two ended. |
+| Folders of `bd7d54a` and `e9cccf82`, and back to `e9cccf82`, changing language each time | Every ticket had its receipt. |
+| A full disk at an upgrade or a reboot | The batch was registered. After the upgrade the folder stayed unmarked for that run. |
+| A full disk at a take-over | It fails and names the cause, so room must be made first. |
+
+Of 18 ways to break `check` in the two languages, nine passed its tests, which now catch all.
