@@ -25,7 +25,7 @@ func (f *Fetcher) Behind(height uint64) bool {
 		return false
 	}
 	heardAll := f.HearsPeers() // first, so that the height includes what they have shown
-	known := f.knownHeight()
+	known := f.KnownHeight()
 	// The newest height may need this member's vote after all, if only colluders hold its block.
 	return height < known || (f.awaitsServers() && (height == known || !heardAll))
 }
@@ -77,7 +77,7 @@ func (f *Fetcher) copyAndWeigh(ctx context.Context, s *upstream.Server) (standin
 	if err := f.CopyNewest(ctx, s); err != nil || (failure != nil && !refused) {
 		return unheard, err
 	}
-	switch known := f.knownHeight(); {
+	switch known := f.KnownHeight(); {
 	case known < followed, refused && !holdsNone && known > 1: // before the first seal, none can catch up
 		return unheard, nil
 	case followed > api.FollowedUnknown && known <= followed+1, holdsNone && f.Hearings.Now().Before(f.Chain.Due(1)):

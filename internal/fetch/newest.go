@@ -80,7 +80,7 @@ func (f *Fetcher) CopyNewest(ctx context.Context, s *upstream.Server) error {
 
 func (f *Fetcher) expectNewestBlock(ctx context.Context, s *upstream.Server) error {
 	height, err := s.Newest(ctx, f.Chain, history.Seals)
-	if err != nil || height < max(1, f.knownHeight()) {
+	if err != nil || height < max(1, f.KnownHeight()) {
 		return err
 	}
 	_, _, err = f.checkedSeal(ctx, s, height)
@@ -130,8 +130,8 @@ func (f *Fetcher) checkedSeal(
 	return seal, put, err
 }
 
-// knownHeight returns the newest height that is known to be certified.
-func (f *Fetcher) knownHeight() (height uint64) {
+// KnownHeight returns the newest height that is known to be certified.
+func (f *Fetcher) KnownHeight() (height uint64) {
 	f.locked(func() { height = max(f.Store.Head().Certified, f.machine.proved) })
 	return height
 }

@@ -66,7 +66,7 @@ func (p *progress) note(v view, now time.Time) {
 
 // Lacking says in words what the store lacks, or returns "".
 func (f *Fetcher) Lacking() string {
-	known := f.knownHeight()
+	known := f.KnownHeight()
 	v := viewOf(f.Store)
 	if v.certified == 0 {
 		return "every block"

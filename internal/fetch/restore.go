@@ -208,7 +208,7 @@ func (f *Fetcher) HasRecent() bool {
 
 // complete reports whether the store holds the newest block that is known, and everything from a round on.
 func (f *Fetcher) complete(from uint64) bool {
-	known := f.knownHeight()
+	known := f.KnownHeight()
 	v := viewOf(f.Store)
 	return v.certified >= known && v.holdsFrom(f.Chain, from, history.Tables)
 }

@@ -46,7 +46,7 @@ type Config struct {
 	// UplinkMbit is the speed of the network link to other members. Zero means [mesh.DefaultUplinkMbit].
 	UplinkMbit int
 	// RestoreFrom are mirrors from which missing history is fetched, as well as from peers.
-	// After a start, the member asks them for the newest block before it votes.
+	// After a start, the member votes once they or its peers show no newer block. With none, it has no such guard.
 	RestoreFrom []*upstream.Server
 	// Organisers are the keys of those whose claims this member offers before all others.
 	Organisers []spec.Hash

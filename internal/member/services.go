@@ -82,6 +82,7 @@ type Services struct {
 
 	agreement atomic.Pointer[agreement] // nil unless the member has a seat at the next height
 	counts    order.Counts              // of all agreements
+	guard     *order.Guard              // likewise
 	keepsKeys atomic.Bool               // the last look found spent keys that wait for witnesses
 
 	hearings *fetch.Hearings
@@ -189,6 +190,7 @@ func (s *Services) build() (err error) {
 	if err := errors.Join(err, s.resumeHandingOn(head), s.openUpgrades()); err != nil {
 		return err
 	}
+	s.guard = s.newGuard()
 	s.pool = pool.New(s.Chain, s.store, s.Organisers)
 	requests := &requestFolder{dir: keyfolder.RequestsPath(s.keyFolder.dir)}
 	s.changes = changes.New(changes.Config{
@@ -213,8 +215,9 @@ func (s *Services) build() (err error) {
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,
 		LinkedAt: s.transport.LinkedAt, Refused: s.transport.Refused,
 		Evidence: s.evidence.Against, Requests: s.changes.Pending, Now: s.Now, Log: s.Log,
-		Renewing: s.changes.Renewing, HeldUp: s.fetcher.HoldsUp, KeepsKeys: s.keepsKeys.Load, Protocol: s.upgrades.Report,
-		Lost: func() string { return fetch.Describe(s.fetcher.Lost()) },
+		Renewing: s.changes.Renewing, KeepsKeys: s.keepsKeys.Load, Protocol: s.upgrades.Report,
+		HeldUp: func() bool { return s.guard.Waits() && s.fetcher.HoldsUp() },
+		Lost:   func() string { return fetch.Describe(s.fetcher.Lost()) },
 	})
 	return nil
 }

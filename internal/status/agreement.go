@@ -149,6 +149,14 @@ func (t *BlockTimer) left(now time.Time, certified, round uint64) time.Duration 
 const lostBlockAdvice = `see "The block that was being voted on is lost" in the runbook. ` +
 	"The operators must decide on its steps together, and none may take them alone."
 
+// WaitsForLeave is the detail of a member that its guard against old disks keeps from voting. Only its own view has it.
+const WaitsForLeave = "in case its disk is old, it waits for over a third of the members to vote, " +
+	"or for restore-from mirrors that have followed the chain"
+
+const leaveAdvice = "Start the restore-from mirrors of each member that waits. If one is gone or was emptied, " +
+	"add a mirror that ran until the halt and has kept its disk, and restart the member. " +
+	`If there is none, see "More than 39 members are down" in the runbook.`
+
 // Advice says what operators should do about stopped agreement, step by step.
 func (r Report) Advice() (steps []string) {
 	a := r.Agreement
@@ -163,6 +171,9 @@ func (r Report) Advice() (steps []string) {
 	if a.Resume == nil && a.Height == 1 {
 		steps = append(steps, "Start every mirror that a member names in restore-from. "+
 			"Once round 1 is due, a member without a block waits for all of its own, and its status says so.")
+	}
+	if a.Resume == nil && a.Height > 1 && r.waitsForLeave() {
+		return append(steps, leaveAdvice)
 	}
 	if a.Resume == nil && r.Lost != "" {
 		return append(steps, fmt.Sprintf("No member that answers has %s, and agreement may need that. "+
@@ -191,6 +202,15 @@ func (r Report) Advice() (steps []string) {
 	return append(steps, fmt.Sprintf("Each of those %d runs, beside its running member: "+
 		"tallyglass resume --keys DIR --height %d --url ITS_API --url A_MIRROR "+
 		"--last-round FROM_READERS --last-sealed FROM_READERS [--lineage FROM_READERS]", a.Resume.Needed, a.Height))
+}
+
+// waitsForLeave reports whether the guard against old disks is what stops agreement. In another member's view that
+// shows as a quorum with records and the newest block, of which too few vote to free the rest.
+func (r Report) waitsForLeave() bool {
+	waiting := r.Names(func(m Member) bool { return m.Detail == WaitsForLeave })
+	abstaining := r.Names(func(m Member) bool { return m.State == Abstaining })
+	voting := r.Names(func(m Member) bool { return m.Present() && m.Says != nil && m.Says.Votes })
+	return len(waiting) > 0 || (len(voting)+len(abstaining) >= r.Quorum && len(voting) <= spec.Faults(len(r.Members)))
 }
 
 // ForkWarning says that so many more resumes would be enough for a fork, or is empty if they would not.

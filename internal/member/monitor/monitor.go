@@ -28,8 +28,6 @@ const (
 	pauseGap = 2500 * time.Millisecond
 )
 
-const waitsForMirrors = "it waits for a restore-from mirror that has followed the chain, or for all, if not all are new"
-
 // Config is what a Monitor observes.
 type Config struct {
 	Chain     *spec.Chain
@@ -44,7 +42,7 @@ type Config struct {
 	Protocol  func(self string) *status.Protocol
 	Renewing  func() bool      // reports whether a valid renewal of this member waits for a block
 	Lost      func() string    // names the records that no member seems to have
-	HeldUp    func() bool      // reports whether this member's first vote waits for a mirror
+	HeldUp    func() bool      // reports whether this member's first vote waits for its guard against old disks
 	KeepsKeys func() bool      // reports whether spent keys are kept, since their handover is in doubt
 	Now       func() time.Time // the wall clock; intervals are by the monotonic one
 	Log       *slog.Logger
@@ -348,7 +346,7 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 	case !m.Says.Ready:
 		m.State, m.Detail = status.Behind, "it is fetching the newest blocks"
 		if member == seat.Self && m.Says.Certified == 0 && mon.HeldUp() {
-			m.Detail = waitsForMirrors
+			m.Detail = status.WaitsForLeave
 		}
 	case p.ticksWithoutShare > shareTicks && time.Since(p.shareAt) > mon.maxShareGap:
 		m.State, m.Detail, ago = status.Silent, "it sends no current share", min(time.Since(p.shareAt), mon.maxShareGap+tick)
@@ -361,7 +359,7 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 	case !m.Says.Votes && votes:
 		m.State = status.Abstaining
 		if member == seat.Self && mon.HeldUp() {
-			m.Detail = waitsForMirrors
+			m.Detail = status.WaitsForLeave
 		}
 	case m.Says.MissingRounds > 0:
 		m.State = status.Fetching

@@ -633,7 +633,7 @@ func TestAMemberSaysThatItWaitsForItsMirror(t *testing.T) {
 func TestAMemberOfAChainThatStartsLateSaysThatItWaitsForItsMirrors(t *testing.T) {
 	play(t, func(s *stage) {
 		s.set(actor{unready: true, heldUp: true, blocksBehind: math.MaxInt}, 0)
-		if table := s.run(1).Table(); !strings.Contains(table, waitsForMirrors) {
+		if table := s.run(1).Table(); !strings.Contains(table, status.WaitsForLeave) {
 			s.t.Errorf("it says:\n%s", table)
 		}
 	})

@@ -57,6 +57,7 @@ type member struct {
 	waiting     []string        // the records of its keys that have no seat yet
 	makesNone   bool            // it offers no value of its own
 	beforeWrite func()          // of its record
+	guard       *Guard          // of its process; nil if its operator has named no mirror
 
 	// Guarded by the cluster's lock.
 	service  *Service // nil while down
@@ -117,7 +118,7 @@ func (m *member) newService() (*Service, error) {
 		Later: m.waiting, Net: m, Log: slog.New(slog.DiscardHandler), Counts: new(Counts),
 		Protocol:  func(uint64) version.Protocol { return cmp.Or(m.protocol, version.Newest) },
 		Unwrapped: func(from int, w wire.Message) { m.locked(func() { m.noteBallot(w) }) },
-		Behind:    func(uint64) bool { return false }, MayWrite: func() error { m.beforeWrite(); return nil },
+		Guard:     cmp.Or(m.guard, new(Guard)), MayWrite: func() error { m.beforeWrite(); return nil },
 	})
 }
 

@@ -254,6 +254,9 @@ func (m *PollReply) code(c *codec) {
 	c.fixed(m.Signature[:])
 	c.fixed(m.Intent[:])
 	c.mark(&m.Mark)
+	if c.added(m.Leave != 0) {
+		number(c, &m.Leave, 8)
+	}
 }
 
 func (m *Heartbeat) code(c *codec) {

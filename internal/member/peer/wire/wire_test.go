@@ -30,7 +30,7 @@ var samples = []Message{
 	&WantAddress{[]byte{1}, [32]byte{2}}, &Address{[]byte{1}, []byte{2}, [32]byte{3}, 4, [32]byte{5}, [64]byte{6}},
 	&WantWord{4, []uint64{1, 2}}, &Word{4, [32]byte{1}, [][]byte{{2, 3}}},
 	&WantChallenge{[32]byte{1}}, &Challenge{[32]byte{1}, 2, [32]byte{3}}, &Presence{Challenge{[32]byte{1}, 2, [32]byte{3}}, [64]byte{4}},
-	&Poll{[16]byte{1}, mark}, &PollReply{[16]byte{1}, []Vote{vote}, true, 2, 4, 5, true, [64]byte{3}, [64]byte{6}, mark},
+	&Poll{[16]byte{1}, mark}, &PollReply{[16]byte{1}, []Vote{vote}, true, 2, 4, 5, true, [64]byte{3}, [64]byte{6}, mark, 0},
 	&Intent{1, [64]byte{2}, []byte{3}, mark}, &Witnessed{1, mark},
 	&Errand{1, [64]byte{2}, []byte{3}, mark}, &CarriedIntent{1, 2, [64]byte{3}, mark}, &Testimony{1, 2, 3, [64]byte{4}, mark},
 	&WantPieces{1}, &LongRoll{1, [32]byte{2}, []byte{3}},
@@ -44,7 +44,10 @@ var samples = []Message{
 var stance = version.Stance{Oldest: 7, Newest: 8, Limit: 9, Switch: version.Switch{Protocol: 10, From: 11}}
 
 // longSamples have the fields that a message may lack.
-var longSamples = []Message{&Offer{1, []byte{2}, Assent{3, [48]byte{4}}}}
+var longSamples = []Message{
+	&Offer{1, []byte{2}, Assent{3, [48]byte{4}}},
+	&PollReply{[16]byte{1}, []Vote{vote}, true, 2, 4, 5, true, [64]byte{3}, [64]byte{6}, mark, 7},
+}
 
 func TestEveryKindSurvivesFieldsOfALaterReleaseAndNothingShorterDoes(t *testing.T) {
 	if len(samples) != len(kinds)-1 {

@@ -1,0 +1,65 @@
+package order
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A Guard keeps a quorum that was restored by accident from deciding a sealed height again. A process gets *leave* to
+// vote once others show that the height which it has entered was not sealed when it started. It forgets nothing
+// while it runs, so the leave lasts through handovers, and all its services share one Guard. No function may block.
+//
+// Either its peers show that, or the operator's mirrors do. A block is sealed only once q members have noted the next
+// height, so any f + 1 include one of those. Colluders may be f of them, so this is no part of the bound on forks.
+type Guard struct {
+	// Behind reports whether the mirrors have shown that a height is decided, or may yet.
+	// It is nil if the operator has named none, and so does without the guard.
+	Behind func(height uint64) bool
+	// Certified returns the newest height that anybody has proved to be certified.
+	Certified func() uint64
+	// HandsOver reports whether a height may be the last of its committee.
+	HandsOver func(height uint64) bool
+
+	leave atomic.Uint64 // the height at which the process got it, or zero
+}
+
+// Waits reports whether the process needs leave to vote, and has yet to get it.
+func (g *Guard) Waits() bool { return g.Behind != nil && g.leave.Load() == 0 }
+
+// passesGuard reports whether the member may vote, as far as its guard goes. Ask only once it hears its peers.
+func (s *Service) passesGuard(height uint64) bool {
+	g := s.Guard
+	if !g.Waits() {
+		return true
+	}
+	byMirrors := !g.Behind(height)
+	peers, needed := s.peersThatVouch(height), s.Committee.Faults()+1
+	byPeers := peers >= needed && g.Certified() <= height // a proof outweighs anybody's word
+	if byMirrors || byPeers {
+		g.leave.Store(height)
+		s.Log.Info("this member may vote, since nobody shows a newer block", "height", height, "by_peers", byPeers)
+	} else if time.Since(s.poll.began) > askAgainAfter && s.poll.complained.Ready(time.Now(), pollLasts) {
+		s.Log.Warn("in case its disk is old, this member waits for members that vote, or for its restore-from mirrors",
+			"height", height, "members_that_show_no_newer_block", peers, "needed", needed)
+	}
+	return !g.Waits()
+}
+
+// peersThatVouch counts the peers that would know if a height had been sealed, and do not.
+func (s *Service) peersThatVouch(height uint64) (count int) {
+	if s.Guard.HandsOver(height) { // other members note the next height, so these must show that this one had no value
+		height--
+	}
+	for member, first := range s.poll.first {
+		if first.vouches(height) || s.poll.proved[member].vouches(height) {
+			count++
+		}
+	}
+	return count
+}
+
+// vouches reports whether a peer has noted no later height, in any of its lives. An old record may lack notes up to
+// the height of its leave. A peer that tells of no leave has no guard or an earlier release, and must have a proof.
+func (a answer) vouches(height uint64) bool {
+	return (a.leave != 0 || a.proved) && max(a.noted, a.leave) <= height
+}
