@@ -21,7 +21,7 @@ var flawsFlag = flag.Bool("flaws", false, "build the product with each flaw in t
 // into the product, and names the failures that must follow. Without -flaws, this only
 // checks that they still fit the code. Those named handover-* are sought in the schedules
 // of TestHandovers, old-* in those of TestOldDisks, intent-* in those of TestIntents,
-// unreadable-* in those of TestReadErrors,
+// unreadable-* in those of TestReadErrors, guard-* in those of TestGuard,
 // link-* in those of TestBrokenLinks, copy-* in those of TestCopies, resume-* in those of TestResumes,
 // thieves-* in those of TestThieves, upgrade-* in those of TestUpgrades, and shunned-* with a slow dealer.
 func TestFlawsAreFound(t *testing.T) {
@@ -40,6 +40,7 @@ func TestFlawsAreFound(t *testing.T) {
 				"unreadable": ReadErrors,
 				"resume":     Resumes,
 				"upgrade":    Upgrades,
+				"guard":      Guarded,
 			}[prefix]
 			if *flawsFlag {
 				search(t, build(t, overlay), family, strings.Fields(kinds))

@@ -246,7 +246,7 @@ func (s *simulation) start(m *machine) {
 	p := &process{machine: m, chain: s.AtGenesis(), ended: make(chan struct{}), heard: map[int]signstate.Position{}}
 	cfg := member.Config{
 		Chain: p.chain, Record: m.path(m.keys[0].record()), Dir: m.path(dataFolder), Contacts: s.contacts,
-		Log: slog.New(storyHandler{slog.DiscardHandler, s, m}), Now: m.now, Upgrade: m.release.Choices,
+		Log: slog.New(storyHandler{slog.DiscardHandler, s, m}), Now: m.now, Upgrade: m.release.Choices, RestoreFrom: s.mirrors(),
 		Order: func(height uint64, seed []byte) schedule.Order { return s.shuffle(p, height, seed) },
 		Seed:  s.seed<<24 | uint64(m.index)<<16 | m.starts<<4,
 		Links: func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {

@@ -65,6 +65,8 @@ const Changing = 1 << 32
 func newPlan(seed uint64) plan {
 	r := rand.New(rand.NewPCG(seed, 0))
 	switch {
+	case seed >= Guarded:
+		return newGuardedPlan(seed, r)
 	case seed >= Upgrades:
 		return newUpgradesPlan(seed, r)
 	case seed >= Thieves:
@@ -143,7 +145,7 @@ func (p *plan) cast(r *rand.Rand, n int, shape spec.Params) {
 	if forking {
 		colluders = spec.Faults(n)
 	}
-	if p.script == sleeper || p.script == neverVoted || p.script == brokenLinks {
+	if p.script == sleeper || p.script == neverVoted || p.script == brokenLinks || p.script == guarding {
 		colluders = 0
 	}
 	p.tactics = make([]*tactics, n)

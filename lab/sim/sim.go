@@ -11,6 +11,7 @@
 //	handovers.go  the scripts that attack a handover, and what must hold of old keys
 //	draws.go      how organisers register draws, how colluders attack that, and what must hold of it
 //	olddisks.go   the scripts that attack with old signing records, and with silence towards lost ones
+//	guard.go      the script in which members have the guard against old disks
 //	intents.go    the scripts in which a member must find out whether it has voted
 //	resumes.go    the scripts in which operators replace a block, and change no value or handover
 //	upgrades.go   the script in which the members change their protocol
@@ -73,6 +74,8 @@ const (
 	keptKeys      = "kept-keys" // they should have been erased
 	keptLink      = "kept-link" // to keys that retired long ago
 
+	unguarded = "unguarded" // a member that was restored with a quorum would vote at a sealed height
+
 	leftBehind = "left-behind" // the protocol changes, though an honest member cannot speak the new one
 
 	badClaim   = "bad-claim"   // one that is forged or too early is vouched for
@@ -98,6 +101,7 @@ type simulation struct {
 	deciding  *spec.Committee
 	honest    []*machine // in that committee
 	colluders int        // likewise
+	guarded   bool       // members that start from now on have the guard against old disks
 	operators
 	organisers
 	network
@@ -231,6 +235,8 @@ func (s *simulation) runScript() {
 		s.forgedPastFaults()
 	case upgrading:
 		s.upgradeFaults()
+	case guarding:
+		s.guardFaults()
 	case sleeper:
 		s.sleeperFaults()
 	}

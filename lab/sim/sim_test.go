@@ -49,6 +49,9 @@ func TestHandovers(t *testing.T) { runSchedules(t, Changing, "1-8") }
 // TestOldDisks gives them schedules in which old signing records stay in place, though nobody can prove them old.
 func TestOldDisks(t *testing.T) { runSchedules(t, OldDisks, "1-8") }
 
+// TestGuard gives them schedules in which members restart beside a dead mirror, and a quorum is then restored.
+func TestGuard(t *testing.T) { runSchedules(t, Guarded, "1-4") }
+
 // TestIntents gives them schedules in which a member has forgotten whether it voted at the open height.
 func TestIntents(t *testing.T) { runSchedules(t, Intents, "1-8") }
 
