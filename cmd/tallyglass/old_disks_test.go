@@ -21,7 +21,6 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // All four members go back to snapshots, while their mirror is out of reach for longer than they wait for a second one.
@@ -128,12 +127,9 @@ func TestAMirrorHasFollowedNothingThatRestoreGaveIt(t *testing.T) {
 	wantAfterRestore("that has lost only its store", "17")
 }
 
-// The other three go on, so no disk is old. But the member and its mirror each wait for the other's word.
+// The other three go on, so no disk is old. The mirror waits for the member's word, so only peers can free both.
 func TestAMemberVotesBesideANewMirrorThatFollowsOnlyIt(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "YG2", "it has not voted for 25 s") {
-		return
-	}
 	b := holdCeremony(t, "--period 500ms --timeout 400ms --rounds-per-epoch 2 --epochs-per-block 2 --lookahead 6s")
 	ann, address := b.sites[0], memberAddress()
 	roundAt(b.ctx, t, ann.http, 4)
@@ -144,10 +140,9 @@ func TestAMemberVotesBesideANewMirrorThatFollowsOnlyIt(t *testing.T) {
 		"--http", address, "--upstream", "http://"+ann.http)
 	roundAt(b.ctx, t, address, 4)
 	votes := func(m status.Member) bool { return m.Name == ann.name && m.Says != nil && m.Says.Votes }
-	for end := time.Now().Add(25 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
-		if r := b.awaitView(ann, "a view", func(status.Report) bool { return true }); slices.ContainsFunc(r.Members, votes) {
-			return
-		}
-	}
-	t.Error("it has not voted for 25 s")
+	b.awaitView(ann, "it votes", func(r status.Report) bool { return slices.ContainsFunc(r.Members, votes) })
+	until(b.ctx, t, "its mirror follows it", func() bool {
+		followed := apitest.Get("http://" + address + "/v1/rounds/latest?held=true").Header.Get(api.FollowedHeader)
+		return followed != "" && followed != "0"
+	})
 }

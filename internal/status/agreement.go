@@ -153,9 +153,9 @@ const lostBlockAdvice = `see "The block that was being voted on is lost" in the 
 const WaitsForLeave = "in case its disk is old, it waits for over a third of the members to vote, " +
 	"or for restore-from mirrors that have followed the chain"
 
-const leaveAdvice = "Start the restore-from mirrors of each member that waits. If one is gone or was emptied, " +
-	"add a mirror that ran until the halt and has kept its disk, and restart the member. " +
-	`If there is none, see "More than 39 members are down" in the runbook.`
+const leaveAdvice = "Start the restore-from mirrors of each member whose own status says that it waits for them. " +
+	"If one is gone or was emptied, add a mirror that ran until the halt and has kept its disk, " +
+	`and restart the member. If there is none, see "More than 39 members are down" in the runbook.`
 
 // Advice says what operators should do about stopped agreement, step by step.
 func (r Report) Advice() (steps []string) {
@@ -172,13 +172,12 @@ func (r Report) Advice() (steps []string) {
 		steps = append(steps, "Start every mirror that a member names in restore-from. "+
 			"Once round 1 is due, a member without a block waits for all of its own, and its status says so.")
 	}
-	if a.Resume == nil && a.Height > 1 && r.waitsForLeave() {
-		return append(steps, leaveAdvice)
-	}
 	if a.Resume == nil && r.Lost != "" {
 		return append(steps, fmt.Sprintf("No member that answers has %s, and agreement may need that. "+
 			"Run \"tallyglass restore\" on one member, from a mirror. Wipe nothing.", r.Lost),
 			fmt.Sprintf("If no server has the block at height %d, %s", a.Height, lostBlockAdvice))
+	} else if a.Resume == nil && a.Height > 1 && r.waitsForLeave() {
+		return append(steps, leaveAdvice)
 	} else if a.Resume == nil {
 		return append(steps, "Compare other members' views and logs. Stop, wipe and restore nothing meanwhile.",
 			"If many members lost keys/pending during this vote, "+lostBlockAdvice)
@@ -204,8 +203,8 @@ func (r Report) Advice() (steps []string) {
 		"--last-round FROM_READERS --last-sealed FROM_READERS [--lineage FROM_READERS]", a.Resume.Needed, a.Height))
 }
 
-// waitsForLeave reports whether the guard against old disks is what stops agreement. In another member's view that
-// shows as a quorum with records and the newest block, of which too few vote to free the rest.
+// waitsForLeave reports whether the guard against old disks is what seems to stop agreement. In another member's view
+// that shows as a quorum with records and the newest block, of which too few vote to free the rest.
 func (r Report) waitsForLeave() bool {
 	waiting := r.Names(func(m Member) bool { return m.Detail == WaitsForLeave })
 	abstaining := r.Names(func(m Member) bool { return m.State == Abstaining })
