@@ -23,6 +23,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Which consensus engine](consensus-engine.md) (version 2)
 - [The record holds the lock](signing-record.md) (partly replaced)
 - [How a member that has lost its record votes again](lost-records.md) (version 2)
+- [Peers give a restarted member leave to vote](leave-to-vote.md): the guard against old disks
 - [Why the members' rules hold](why-the-rules-hold.md): the arguments for the protocol page
 - [How a member goes from one committee to the next](handovers.md) (version 2)
 - [A handover that no resume can undo](final-handovers.md): notices, safe resumes, and giving a block up
@@ -703,17 +704,17 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YU1](bugs/YU1-export-stops-short.md) | `export` succeeds without the newest rounds at a mirror that is behind | open | a tester |
 | [YL2](bugs/YL2-mirror-names-an-unsaved-height.md) | A mirror named a followed height before it had saved it | fixed | CI |
 | [YG1](bugs/YG1-stale-word-lifts-the-guard.md) | An upstream's stale word let restored members fork | fixed | a tester |
-| [YG2](bugs/YG2-member-and-its-mirror-wait-for-each-other.md) | A member and a mirror that follows only it wait for each other | open | a tester |
+| [YG2](bugs/YG2-member-and-its-mirror-wait-for-each-other.md) | A member and a mirror that follows only it wait for each other | fixed | a tester |
 | [YG3](bugs/YG3-filled-folder-passes-for-an-old-mirror.md) | A mirror's folder that was filled from restored members let them fork | fixed | a tester |
 | [WB1](bugs/WB1-hung-mirror-holds-a-transcript.md) | A hung mirror holds up a Go read of a transcript for 70 s | open | a tester |
 | [WB2](bugs/WB2-stale-denial-with-a-fast-clock.md) | With a fast clock, a read still passes on an old "not yet" | open | a tester |
 | [WB3](bugs/WB3-enlarged-pool-loses-reads.md) | A pool of readers that was enlarged still loses reads | open | a tester |
 | [WD2](bugs/WD2-race-tests-starve.md) | Two tests failed under the race detector on a starved machine | fixed | CI |
 | [WP4](bugs/WP4-old-rounds-wait-for-several-hearings.md) | With most mirrors dead, reads of an earlier committee's rounds take up to 16 s | open | a tester |
-| [WP3](bugs/WP3-emptied-mirrors-in-a-rolling-restart.md) | Mirrors that are emptied during a rolling restart halt the beacon | open | a tester |
+| [WP3](bugs/WP3-emptied-mirrors-in-a-rolling-restart.md) | Mirrors that are emptied during a rolling restart halt the beacon | fixed | a tester |
 | [WA2](bugs/WA2-power-cut-before-any-block-is-followed.md) | A power cut just after a chain's second block halts it | open | a tester |
 | [WC2](bugs/WC2-steady-line-wobbles.md) | A pool of readers that rest had reads failed in waves | fixed in part | a tester |
-| [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | Members that list only relays halt after a restart | open | a tester |
+| [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | Members that list only relays halt after a restart | fixed in part | a tester |
 | [WD1](bugs/WD1-scenario-fails-on-a-slow-machine.md) | `draws-crashes` failed now and then | fixed in part | CI |
 | [WC1](bugs/WC1-slow-reader-loses-a-batch.md) | A slow reader of `ticket batch` lost every ticket | fixed | a tester |
 | [WO1](bugs/WO1-stale-word-counts-as-an-answer.md) | One stale word made an emptied mirror count as having answered | fixed | a tester |

@@ -22,7 +22,6 @@ That row's test shows the cause, but not these cases. Unless a figure is given, 
 | XL1 | A font, an indent or a table's style disguises a cell, or a plan binds no workbook. | [XL1](bugs/XL1-formats-fool-the-checker.md) |
 | KB21 | 500 clients on each core were 16.6 s late after a halt. | [R12](bugs/R12-crowd-collapses.md), and [a run](results/promises.md) |
 | UP3 | A mirror stops and members restart, within two blocks of the upgrade from `bd7d54a`. | [WO3](bugs/WO3-first-block-is-never-followed.md) |
-| WA1 | Every listed mirror is emptied during a rolling restart of the members. | [WP3](bugs/WP3-emptied-mirrors-in-a-rolling-restart.md) |
 | WA1 | Everything is killed just as a new chain's second block is agreed. | [WA2](bugs/WA2-power-cut-before-any-block-is-followed.md) |
 | KB10 | On an overloaded machine, round 1 came 4.3 to 5.6 s late among a few members too (three runs). That the load caused it is inferred. | [KB20](bugs/KB20-loose-ends-of-the-tests.md) |
 | CO3 | In a beacon that has shrunk, a member that loses its keys' disk needs the first committee's count of witnesses. | [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) |

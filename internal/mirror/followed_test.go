@@ -265,7 +265,8 @@ func TestOnlyThePinOrAMajorityMakesABlockFollowed(t *testing.T) {
 	m.awaitFollowed(4)
 }
 
-// The mirror was down with one member, which halted the beacon. The other members never stopped, so no disk is old.
+// The mirror was down with so many members that those which stayed up are too few to give them leave.
+// But most of its upstreams never stopped, so no disk is old.
 func TestAMirrorThatReturnsInAHaltFollowsTheMembersThatStayedUp(t *testing.T) {
 	if known.Bug(t, "UP3", `it has followed height "0", and not 5`) {
 		return
@@ -277,7 +278,7 @@ func TestAMirrorThatReturnsInAHaltFollowsTheMembersThatStayedUp(t *testing.T) {
 	m.wantStill("5", a)
 }
 
-// No disk is old or empty, but members that list only this relay would take it for an emptied mirror.
+// No disk is old or empty. But if all members restart and list only this relay, they take it for an emptied mirror.
 func TestARelayThatStartsInAHaltAnswersForItsMirrors(t *testing.T) {
 	if known.Bug(t, "WA1", "the relay has followed nothing") {
 		return

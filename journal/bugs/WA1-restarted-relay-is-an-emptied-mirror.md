@@ -1,6 +1,6 @@
 # WA1: Members that list only relays halt after a restart
 
-**State:** open. **Found by:** a tester. **Test:** `TestARelayThatStartsInAHaltAnswersForItsMirrors`, expected to fail
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestMembersRestartAndHandOverBesideADeadMirror`, `TestMembersThatStayedUpFreeThoseThatRestart`, and `TestARelayThatStartsInAHaltAnswersForItsMirrors`, which is expected to fail
 
 **How it shows.** Each of four members listed only a relay of three mirrors. Two members restarted with their relays, and no block was agreed again (P24). So it was when all were killed.
 Each halted in two runs of two. Both went on if the relays stayed up, and before [WO1](WO1-stale-word-counts-as-an-answer.md)'s fix.
@@ -14,3 +14,7 @@ Each halted in two runs of two. Both went on if the relays stayed up, and before
 | Undo WO1's fix | Two values are worse than a halt. |
 
 **The way out** is to list a mirror that has a disk, as the guide and the changelog now say.
+
+**Fix.** [Peers that stayed up give leave](../leave-to-vote.md), whatever a member lists. Three of seven that restarted with their relays went on (one run).
+
+**What is left.** Fewer than f + 1 have leave, or a handover's vote is under way and fewer than q have. With emptied mirrors that looks just like a restore, so `status` names the step that ends the wait.

@@ -1,6 +1,6 @@
 # YG2: A member and a mirror that follows only it wait for each other
 
-**State:** open. **Found by:** a tester. **Test:** `TestAMemberVotesBesideANewMirrorThatFollowsOnlyIt`, expected to fail
+**State:** fixed. **Found by:** a tester. **Test:** `TestAMemberVotesBesideANewMirrorThatFollowsOnlyIt`
 
 **How it shows** (one run of each case, with four members). A member listed only its own mirror, whose one upstream was that member. The mirror was emptied and both restarted, and the member never voted again.
 The same at a second member halted the beacon (P15, P24). A member also stayed out if that mirror had kept its disk, and the other on its list was dead. Before [ZC1](ZC1-slow-mirror-lifts-the-guard.md)'s fix, both cases went on.
@@ -19,4 +19,6 @@ It showed in the guide's layout too, where the mirror also followed three others
 A member that cannot vote gains blocks from younger snapshots just as it does from a live beacon. To tell them apart, its peers would have to say that they have voted since their own starts. That changes the wire, and was not built.
 Undoing ZC1's fix would bring back its two values, which is worse than a halt.
 
-**The way out** is to give the mirror more upstreams, or the member another mirror.
+**Fix.** [Its peers give the member leave](../leave-to-vote.md), so it votes, and its mirror then follows it. If 81 restart at once beside new mirrors, that is [WA1](WA1-restarted-relay-is-an-emptied-mirror.md).
+
+The test had failed whenever the member did not vote within 25 s, so a starved machine passed for the bug. It now waits for the vote, and for the mirror to follow.

@@ -32,6 +32,7 @@
 // restore, and a committee says how many members may have one. Such a record votes, and answers as an unproved
 // one until its member has ruled a height out. So does a resumed one. A second machine that
 // runs with the same keys counts as a colluder, and so does a machine whose memory is restored too.
+// guard.go is a model of its own, for the guard that keeps any number of restored members from a sealed height.
 //
 // # Intents
 //
