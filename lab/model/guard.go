@@ -42,7 +42,7 @@ type guarded struct {
 	checked       bool // it votes, and answers polls
 	leave         int8
 	proved        bool
-	vouching      uint8 // the peers whose answers to this process vouch for height 1
+	speakers      uint8 // the peers whose answers to this process speak for height 1
 }
 
 type guardState struct {
@@ -57,8 +57,8 @@ func (r guardRules) isUnguarded(m int) bool { return m < r.unguarded }
 
 func (r guardRules) isEarlier(m int) bool { return m >= r.size-r.earlier }
 
-// vouches reports whether a peer's answer shows that height 1 is not sealed.
-func (r guardRules) vouches(s *guardState, peer int) bool {
+// speaksFor reports whether a peer's answer shows that height 1 is not sealed.
+func (r guardRules) speaksFor(s *guardState, peer int) bool {
 	p, height := s.members[peer], int8(1)
 	if r.isEarlier(peer) {
 		p.leave = 0
@@ -73,8 +73,8 @@ func (r guardRules) vouches(s *guardState, peer int) bool {
 	return speaks && p.noted <= height && (p.leave <= height || r.hidesLeave)
 }
 
-func (r guardRules) enoughVouch(m guarded) bool {
-	count := bits.OnesCount8(m.vouching)
+func (r guardRules) enoughSpeak(m guarded) bool {
+	count := bits.OnesCount8(m.speakers)
 	for _, oneMore := range []bool{r.fPeers, r.countsItself, r.oneLies} {
 		if oneMore {
 			count++
@@ -87,7 +87,7 @@ func (r guardRules) enoughVouch(m guarded) bool {
 func (r guardRules) restarted(m int, disk guarded) guarded {
 	next := guarded{height: disk.height, noted: disk.noted, voted: disk.voted, checked: r.isUnguarded(m)}
 	if r.oldAnswers {
-		next.vouching = disk.vouching
+		next.speakers = disk.speakers
 	}
 	if r.leaveOnDisk {
 		next.checked, next.leave = disk.checked, disk.leave
@@ -106,11 +106,11 @@ func (r guardRules) memberSteps(s guardState, i int, visit guardVisit) {
 			visit(t, what, 1<<i)
 		}
 	}
-	pass := func(m *guarded) { m.checked, m.leave, m.vouching = true, m.height, 0 }
+	pass := func(m *guarded) { m.checked, m.leave, m.speakers = true, m.height, 0 }
 	// One that restarts before the seal forgets nothing, and can do no more than if it had stayed up.
 	step(s.decided == 2, "restarts", func(m *guarded) { *m = r.restarted(i, *m) })
 	step(m.height == 1 && s.decided > 0 && !r.handover, "fetches block 1", func(m *guarded) {
-		m.height, m.vouching, m.voted = 2, 0, false
+		m.height, m.speakers, m.voted = 2, 0, false
 	})
 	step(true, "notes its height", func(m *guarded) { m.noted = m.height })
 	// Within the bound, only a height that has no value proves a record. That matters only where no leave is told.
@@ -123,11 +123,11 @@ func (r guardRules) memberSteps(s guardState, i int, visit guardVisit) {
 		return
 	}
 	step(r.mirror && (s.decided < 2 || r.staleMirror), "has leave from the mirror", pass)
-	step(r.enoughVouch(m), "has leave from its peers", pass)
+	step(r.enoughSpeak(m), "has leave from its peers", pass)
 	step(true, "polls", func(m *guarded) {
 		for peer := range r.size {
-			if peer != i && r.vouches(&s, peer) {
-				m.vouching |= 1 << peer
+			if peer != i && r.speaksFor(&s, peer) {
+				m.speakers |= 1 << peer
 			}
 		}
 	})
@@ -147,7 +147,7 @@ func (r guardRules) groupSteps(s guardState, set int, visit guardVisit) {
 		decided.members[i].voted = true
 		// The oldest disk misleads most, and its member can go on to be like one on any other.
 		// It is from a process that had leave and every answer, in case the rules let those last.
-		restored.members[i] = r.restarted(i, guarded{height: 1, checked: true, leave: 1, vouching: 1<<r.size - 1})
+		restored.members[i] = r.restarted(i, guarded{height: 1, checked: true, leave: 1, speakers: 1<<r.size - 1})
 	}
 	decided.decided, decided.forked = max(s.decided, 1), s.decided > 0
 	sealed.decided = 2

@@ -33,7 +33,7 @@ func (s *Service) passesGuard(height uint64) bool {
 		return true
 	}
 	byMirrors := !g.Behind(height)
-	peers, needed := s.peersThatVouch(height), s.Committee.Faults()+1
+	peers, needed := s.peersFor(height), s.Committee.Faults()+1
 	byPeers := peers >= needed && g.Certified() <= height // a proof outweighs anybody's word
 	if byMirrors || byPeers {
 		g.leave.Store(height)
@@ -45,21 +45,21 @@ func (s *Service) passesGuard(height uint64) bool {
 	return !g.Waits()
 }
 
-// peersThatVouch counts the peers that would know if a height had been sealed, and do not.
-func (s *Service) peersThatVouch(height uint64) (count int) {
+// peersFor counts the peers that would know if a height had been sealed, and do not.
+func (s *Service) peersFor(height uint64) (count int) {
 	if s.Guard.HandsOver(height) { // other members note the next height, so these must show that this one had no value
 		height--
 	}
 	for member, first := range s.poll.first {
-		if first.vouches(height) || s.poll.proved[member].vouches(height) {
+		if first.speaksFor(height) || s.poll.proved[member].speaksFor(height) {
 			count++
 		}
 	}
 	return count
 }
 
-// vouches reports whether a peer has noted no later height, in any of its lives. An old record may lack notes up to
+// speaksFor reports whether a peer has noted no later height, in any of its lives. An old record may lack notes up to
 // the height of its leave. A peer that tells of no leave has no guard or an earlier release, and must have a proof.
-func (a answer) vouches(height uint64) bool {
+func (a answer) speaksFor(height uint64) bool {
 	return (a.leave != 0 || a.proved) && max(a.noted, a.leave) <= height
 }

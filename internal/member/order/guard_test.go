@@ -62,7 +62,7 @@ func TestMembersThatStayedUpFreeThoseThatRestart(t *testing.T) {
 	})
 }
 
-// Member 0 has entered height 5, and the test plays two peers, which is f + 1. One of them always vouches.
+// Member 0 has entered height 5, and the test plays two peers, which is f + 1. One of them always speaks for it.
 func TestWhichAnswersGiveLeave(t *testing.T) {
 	sound := wire.PollReply{HasRecord: true, Noted: 4, Leave: 2}
 	handsOver := func(g *Guard) { g.HandsOver = func(height uint64) bool { return height == 5 } }
@@ -116,8 +116,8 @@ func TestWhichAnswersGiveLeave(t *testing.T) {
 }
 
 // Member 0 was restored, and its mirror has brought it to height 9, though its record still notes nothing. Member 3
-// was cut off at height 1. If both vouched for that, members 1 and 2 would decide it again with member 3.
-func TestARestoredMemberThatHasCaughtUpVouchesForNoOldHeight(t *testing.T) {
+// was cut off at height 1. If both spoke for that, members 1 and 2 would decide it again with member 3.
+func TestARestoredMemberThatHasCaughtUpSpeaksForNoOldHeight(t *testing.T) {
 	scenario(t, 4, func(c *cluster) {
 		c.await(1)
 		c.members[0].height = 9
@@ -130,7 +130,7 @@ func TestARestoredMemberThatHasCaughtUpVouchesForNoOldHeight(t *testing.T) {
 	})
 }
 
-// A member that cannot vote still deals, so a block can prove its record before any peer has vouched.
+// A member that cannot vote still deals, so a block can prove its record before any peer has spoken for its height.
 func TestAMemberGoesOnPollingForLeaveOnceItsRecordIsProved(t *testing.T) {
 	scenario(t, 4, func(c *cluster) {
 		c.await(1)

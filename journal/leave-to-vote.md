@@ -1,0 +1,77 @@
+# Peers give a restarted member leave to vote
+
+The rules are [G1 and G2](../docs/PROTOCOL.md#leave-to-vote). Figures are for 120 members unless a line says otherwise.
+
+## The problem
+If a quorum is restored from snapshots, nobody is left to show it its old votes, and it gives rounds second values ([M1](bugs/M1-old-disk-fork.md)).
+At `e9cccf82` the only guard was that every start waited for mirrors to show that no newer block exists. But a mirror knows only what members told it, so each fix met another echo,
+and the last two each caused a halt. These are measured, with seven operators on real processes, laid out as the guide says. Each figure in the last column is one run.
+
+| fault | at `e9cccf82` | now |
+| --- | --- | --- |
+| [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md): three members restart with the relays that they list | halted, 2 of 2 | went on |
+| [YG2](bugs/YG2-member-and-its-mirror-wait-for-each-other.md): three operators in turn empty their only mirror, and restart | halted, 2 of 2 | went on, and all seven voted after each |
+| [UP3](bugs/UP3-second-halt-waits-for-a-dead-mirror.md): the mirrors stop 60 s before the members, and one never returns | halted, 1 of 1 | went on |
+| Restarts in turn beside a dead mirror | those that list it voted after 20.5 s | all voted after 0.4 to 1.4 s, on crowded cores |
+| All restart, and every mirror is emptied | halted, and the advice was for a lost block | halted, and the advice names the mirrors |
+| All go back four blocks while the mirrors are down | not run | none voted in 100 s; they went on once the mirrors were back |
+| Five go back so, beside two that were cut off | not run | the same |
+
+## The rule
+A member that starts votes once those who were with it, and have kept their memory, show no newer block. Sealing a block takes 81 notes of the next height, so one of any 40 would know of it.
+The poll already asks for notes, and only members that have passed the guard answer from a record. So no mirror matters unless 81 restart together.
+
+A first trial took 12 lines, and ran once on four real members. Two that restarted beside a dead mirror went on. None voted when all four were restored, or three beside a stale fourth, and with f peers in place of f + 1 one did.
+It halted at the first handover, where every member begins agreement anew and none had leave. So leave lasts for the process.
+
+## What the trial had wrong
+Its model had one height, and an answer said "I hold no block". The product's answers tell of notes, and a model with two heights and notes found these forks.
+
+| the trial's rule | the fork | the rule now |
+| --- | --- | --- |
+| Any answer from a record counts, so no message need change. | A restored member takes the newest block from its mirror, and has leave there. Its record still notes nothing, so it speaks for every old height. One restore is enough. | An answer tells the height of its leave, and speaks for no lower one. |
+| A member with `risk-old-disks` counts like any other. | One of those is restored with the rest, and makes up the number beside f stale ones. | It has no leave, and counts only once its record is proved. So does a member of `e9cccf82`, which cannot tell of its leave. |
+| A handover's height is like any other. | The next committee seals that block, so no member of this one need have noted more. | There the answers must show that the height itself had no value. |
+
+Three more came from reading. The poll stopped once a block had proved the record, which a member that cannot vote still brings about by dealing. It now goes on until there is leave.
+A block that a mirror has proved outweighs the peers' word. And an answer to an earlier poll of the same process needs no limit, since it speaks of the time of the start.
+
+| other option | why it lost |
+| --- | --- |
+| Count only proved answers, which needs no new field | A proof takes 2f + 1 members that have passed. In UP3 four of seven have, so it would still halt (by reasoning). |
+| Have a member note the height of its leave | Nobody could then rule that height out after a restart of all (by reasoning). |
+| Sign the new field | Members of `e9cccf82` would refuse the signature. The link shows who sent it, and a liar could sign a lie. |
+| Ask 79 peers, which would resist 39 colluders | It leaves WA1 open, where over a third restart. |
+| Let 40 members with `risk-old-disks` free the rest | So would one, by accident, beside 39 that were cut off. Operators who drop the guard need 81, as before. |
+
+## Why not the clock
+The tempting rule lets a member vote if its height was not due when it started. With right clocks and one restore, that gives no second value. The trial's model found three ways in which it fails.
+- Readers use a seal six minutes before its rounds, so a younger snapshot gives a second seal. Confirmed draws would then vanish, and locked files stay shut (argued).
+- Clocks that are set back give two values.
+- So does a second restore, with right clocks.
+
+A guard on releasing shares is worse (argued). Restored members would seal a rival first, and nothing can unseal a block.
+
+## What is impossible
+- **Going on after a restart of all, whichever mirror is dead.** In one world the power failed, and mirror B stayed dead. In the other, mirror A stopped as the snapshots were taken, B served on, and all members were then restored. Disks, clocks and answers are the same.
+- **Noticing that every mirror was restored too,** or a snapshot of a member's memory. Nobody who is asked remembers.
+- **Stopping 39 colluders and three old disks with no wait.** M1 has the proof.
+
+## What it costs
+Before, a member waited up to 20 s for its mirrors even if colluders lied, and any one honest mirror then stopped it. Now liars and stale members that add up to 40 give it leave at once, unless a mirror's proof comes first.
+One liar is enough beside 39 that were cut off. A fork still takes 42 that collude or have old disks. And leave spreads: 40 members whose mirrors misled them mislead all.
+An answer is 8 bytes longer.
+
+## What was run
+**The model** (`lab/model/guard.go`) allows any number of restores. It found no fork in 45,687 states of four members, with or without a mirror, or in 657,342 of five. It also holds at a handover, and beside a member with no guard or two of the earlier release.
+Nine weakened rules each fork, and so do one liar and a restored mirror. Its first form heard one peer at a time and counted restores, and took up to 2.5 million states for four members.
+It takes a proof to be true, which holds only within the bound, and it leaves out restores before the seal.
+
+**The simulation** (`TestGuard`) passed its first 64 schedules, with 576 crashes, 53 handovers and 48 restored quorums. Two planted flaws fork at seed 2: f peers, and answers from members that wait. Leave that ends at a handover halts at seed 4.
+Its mirror never answers, so it does not test G2, and it restores nobody around a handover.
+
+**A first restore on real processes proved nothing.** The script read the height before the members had started, so the snapshots were of the newest block. The table has the second.
+
+## What is left
+The mirrors' half is unchanged. The plan for it is a list in the key folder of the mirrors that were following, each with a random ID of its store, all of which must answer. The trial's model found no second seal with that,
+for four members with two restores and five with one. It found two values with no ID, or with a restored mirror. That would replace `mirror/followed.go`, two headers and the 20 s timer, about 290 lines for 120 (estimated).
