@@ -18,6 +18,7 @@ const maxGuarded = 5
 type guardRules struct {
 	size   int
 	mirror bool // some members may reach one, at any time
+	prompt bool // all do, before they have waited for it in vain
 
 	unguarded int // so many members have no guard, and vote at once
 	earlier   int // so many run a release whose answers tell of no leave
@@ -32,8 +33,9 @@ type guardRules struct {
 	oldAnswers    bool // answers to an earlier process count
 	leaveOnDisk   bool // leave outlasts the process
 	blindHandover bool // the last height of a committee is like any other
+	noWait        bool // f + 1 answers suffice before the mirror has had its chance
 	oneLies       bool // a colluder says that it has noted nothing
-	staleMirror   bool // the mirror is restored too
+	misled        int  // the mirrors of so many members are restored too
 }
 
 type guarded struct {
@@ -73,14 +75,14 @@ func (r guardRules) speaksFor(s *guardState, peer int) bool {
 	return speaks && p.noted <= height && (p.leave <= height || r.hidesLeave)
 }
 
-func (r guardRules) enoughSpeak(m guarded) bool {
+func (r guardRules) enoughSpeak(m guarded, waitedInVain bool) bool {
 	count := bits.OnesCount8(m.speakers)
 	for _, oneMore := range []bool{r.fPeers, r.countsItself, r.oneLies} {
 		if oneMore {
 			count++
 		}
 	}
-	return count > r.faults()
+	return count >= r.size-r.faults() || (count > r.faults() && (waitedInVain || r.noWait))
 }
 
 // restarted returns a member's next process, on the disk given.
@@ -122,8 +124,9 @@ func (r guardRules) memberSteps(s guardState, i int, visit guardVisit) {
 		step(true, "has leave at height 2", pass)
 		return
 	}
-	step(r.mirror && (s.decided < 2 || r.staleMirror), "has leave from the mirror", pass)
-	step(r.enoughSpeak(m), "has leave from its peers", pass)
+	provesSeal := s.decided == 2 && i >= r.misled
+	step(r.mirror && !provesSeal, "has leave from the mirror", pass)
+	step(r.enoughSpeak(m, !r.prompt || !provesSeal), "has leave from its peers", pass)
 	step(true, "polls", func(m *guarded) {
 		for peer := range r.size {
 			if peer != i && r.speaksFor(&s, peer) {
@@ -151,7 +154,7 @@ func (r guardRules) groupSteps(s guardState, set int, visit guardVisit) {
 	}
 	decided.decided, decided.forked = max(s.decided, 1), s.decided > 0
 	sealed.decided = 2
-	if decides && (s.decided > 0 || set == 1<<(r.size-r.faults())-1 || r.unguarded+r.earlier > 0) { // by symmetry
+	if decides && (s.decided > 0 || set == 1<<(r.size-r.faults())-1 || r.unguarded+r.earlier+r.misled > 0) { // by symmetry
 		visit(decided, "decide height 1", set)
 	}
 	if seals || (r.handover && s.decided == 1 && set == 1) {

@@ -11,6 +11,8 @@ func TestTheGuardKeepsRestoredMembersFromASealedHeight(t *testing.T) {
 		"at a handover":                 {size: 4, mirror: true, handover: true},
 		"beside a member with no guard": {size: 4, unguarded: 1},
 		"beside an earlier release":     {size: 4, earlier: 2},
+		"beside a liar":                 {size: 4, mirror: true, prompt: true, oneLies: true},
+		"beside a misled member":        {size: 4, mirror: true, prompt: true, misled: 1},
 		"among five":                    {size: 5, mirror: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -26,7 +28,7 @@ func TestTheGuardKeepsRestoredMembersFromASealedHeight(t *testing.T) {
 	}
 }
 
-// The last two are no rules, but what the guard cannot stop.
+// The last three are no rules, but what the guard cannot stop.
 func TestEachRuleOfTheGuardIsNeeded(t *testing.T) {
 	for name, rules := range map[string]guardRules{
 		"f peers suffice":                   {fPeers: true},
@@ -38,8 +40,11 @@ func TestEachRuleOfTheGuardIsNeeded(t *testing.T) {
 		"a member with no guard counts":     {unguarded: 1, unprovedCount: true},
 		"an earlier release needs no proof": {earlier: 2, unprovedCount: true},
 		"an answer hides its leave":         {hidesLeave: true},
-		"a colluder lies":                   {oneLies: true},
-		"the mirror is restored too":        {mirror: true, staleMirror: true},
+		"no wait, beside a liar":            {mirror: true, prompt: true, noWait: true, oneLies: true},
+		"no wait, beside a misled member":   {mirror: true, prompt: true, noWait: true, misled: 1},
+		"a liar, and no mirror answers":     {oneLies: true},
+		"only a restored mirror answers":    {mirror: true, misled: 1},
+		"every mirror is restored too":      {mirror: true, prompt: true, misled: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
