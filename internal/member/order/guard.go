@@ -5,12 +5,17 @@ import (
 	"time"
 )
 
+// mirrorsWait is how long the mirrors have to prove a later block, before the word of f + 1 peers is taken.
+// It must end, since they may be dead.
+const mirrorsWait = 20 * time.Second
+
 // A Guard keeps a quorum that was restored by accident from deciding a sealed height again. A process gets *leave* to
 // vote once others show that the height which it has entered was not sealed when it started. It forgets nothing
 // while it runs, so the leave lasts through handovers, and all its services share one Guard. No function may block.
 //
 // Either its peers show that, or the operator's mirrors do. A block is sealed only once q members have noted the next
-// height, so any f + 1 include one of those. Colluders may be f of them, so this is no part of the bound on forks.
+// height, so any f + 1 include one of those. But it may lie, or have been misled by its own mirrors, so this member's
+// have their chance first. Only q peers give leave at once, since they could decide the height without it.
 type Guard struct {
 	// Behind reports whether the mirrors have shown that a height is decided, or may yet.
 	// It is nil if the operator has named none, and so does without the guard.
@@ -21,6 +26,7 @@ type Guard struct {
 	HandsOver func(height uint64) bool
 
 	leave atomic.Uint64 // the height at which the process got it, or zero
+	heard time.Time     // when it first heard its peers; until then its network may have been down
 }
 
 // Waits reports whether the process needs leave to vote, and has yet to get it.
@@ -33,7 +39,12 @@ func (s *Service) passesGuard(height uint64) bool {
 		return true
 	}
 	byMirrors := !g.Behind(height)
-	peers, needed := s.peersFor(height), s.Committee.Faults()+1
+	peers, needed := s.peersFor(height), s.Committee.Quorum()
+	if g.heard.IsZero() {
+		g.heard = time.Now()
+	} else if time.Since(g.heard) >= mirrorsWait {
+		needed = s.Committee.Faults() + 1
+	}
 	byPeers := peers >= needed && g.Certified() <= height // a proof outweighs anybody's word
 	if byMirrors || byPeers {
 		g.leave.Store(height)

@@ -2,11 +2,13 @@ package order
 
 import (
 	"crypto/ed25519"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 const mirrorAnswers, mirrorIsDead = true, false
@@ -146,5 +148,58 @@ func TestAMemberGoesOnPollingForLeaveOnceItsRecordIsProved(t *testing.T) {
 		c.restartGuarded(mirrorAnswers, 1, 2)
 		time.Sleep(10 * time.Second)
 		c.wantVoting(true, 0)
+	})
+}
+
+// forksBeforeAProof has member 3 cut off at height 1. The others were restored to it, and the mirror of member 0 with
+// them. Those two are f + 1. The sound mirrors of members 1 and 2 take so long to prove a later block.
+func forksBeforeAProof(t *testing.T, takes time.Duration) (forked bool) {
+	scenario(t, 4, func(c *cluster) {
+		var proved atomic.Uint64
+		c.dropWhen(func(int, int, wire.Message) bool { return true })
+		c.restartGuarded(mirrorAnswers, 0, 3)
+		for _, m := range c.members[1:3] {
+			m.guard = newTestGuard(mirrorIsDead)
+			m.guard.Certified = proved.Load
+		}
+		c.start(1, 2)
+		time.Sleep(time.Minute) // the wait must not begin while the network is down
+		c.dropWhen(nil)
+		time.Sleep(takes)
+		proved.Store(9)
+		time.Sleep(time.Minute)
+		if c.members[0].guard.Waits() || c.members[3].guard.Waits() {
+			t.Fatal("fewer than f + 1 have leave, so nothing is tested")
+		}
+		forked = c.has(1) != ""
+	})
+	return forked
+}
+
+func TestAFewPeersGiveNoLeaveBeforeTheMirrorsHaveHadTheirChance(t *testing.T) {
+	if forksBeforeAProof(t, 19*time.Second) {
+		t.Error("height 1 was decided again")
+	}
+}
+
+// Members 1 and 2 see just what they would after a power cut that their mirrors did not survive.
+func TestOneMisledMemberBesideStaleOnesFreesNobodyWhoseMirrorIsDown(t *testing.T) {
+	if known.Bug(t, "M1", "height 1 was decided again") {
+		return
+	}
+	if forksBeforeAProof(t, time.Minute) {
+		t.Error("height 1 was decided again")
+	}
+}
+
+// A quorum could decide the height by itself, so waiting for a mirror would prevent nothing.
+func TestAQuorumOfPeersGivesLeaveAtOnce(t *testing.T) {
+	scenario(t, 7, func(c *cluster) {
+		c.await(1)
+		c.restartGuarded(mirrorAnswers, 0, 1, 2, 3, 4)
+		time.Sleep(time.Minute)
+		c.restartGuarded(mirrorIsDead, 5, 6)
+		time.Sleep(time.Second)
+		c.wantVoting(true, 5, 6)
 	})
 }
