@@ -140,7 +140,11 @@ func TestAMemberVotesBesideANewMirrorThatFollowsOnlyIt(t *testing.T) {
 		"--http", address, "--upstream", "http://"+ann.http)
 	roundAt(b.ctx, t, address, 4)
 	votes := func(m status.Member) bool { return m.Name == ann.name && m.Says != nil && m.Says.Votes }
+	end := time.Now().Add(25 * time.Second)
 	b.awaitView(ann, "it votes", func(r status.Report) bool { return slices.ContainsFunc(r.Members, votes) })
+	if time.Now().After(end) {
+		t.Error("it has not voted for 25 s")
+	}
 	until(b.ctx, t, "its mirror follows it", func() bool {
 		followed := apitest.Get("http://" + address + "/v1/rounds/latest?held=true").Header.Get(api.FollowedHeader)
 		return followed != "" && followed != "0"
