@@ -21,4 +21,4 @@ Undoing ZC1's fix would bring back its two values, which is worse than a halt.
 
 **Fix.** [Its peers give the member leave](../leave-to-vote.md), so it votes, and its mirror then follows it. If 81 restart at once beside new mirrors, that is [WA1](WA1-restarted-relay-is-an-emptied-mirror.md).
 
-The test had failed whenever the member did not vote within 25 s, so a starved machine passed for the bug. It now waits for the vote, and for the mirror to follow.
+The test keeps its limit of 25 s for the vote, and now also waits for the mirror to follow.
