@@ -705,6 +705,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YL2](bugs/YL2-mirror-names-an-unsaved-height.md) | A mirror named a followed height before it had saved it | fixed | CI |
 | [YG1](bugs/YG1-stale-word-lifts-the-guard.md) | An upstream's stale word let restored members fork | fixed | a tester |
 | [YG2](bugs/YG2-member-and-its-mirror-wait-for-each-other.md) | A member and a mirror that follows only it wait for each other | fixed | a tester |
+| [GU1](bugs/GU1-peers-outrun-a-sound-mirror.md) | One misled member beside stale ones outran sound mirrors | fixed | a tester |
 | [YG3](bugs/YG3-filled-folder-passes-for-an-old-mirror.md) | A mirror's folder that was filled from restored members let them fork | fixed | a tester |
 | [WB1](bugs/WB1-hung-mirror-holds-a-transcript.md) | A hung mirror holds up a Go read of a transcript for 70 s | open | a tester |
 | [WB2](bugs/WB2-stale-denial-with-a-fast-clock.md) | With a fast clock, a read still passes on an old "not yet" | open | a tester |

@@ -58,17 +58,54 @@ A guard on releasing shares is worse (argued). Restored members would seal a riv
 - **Stopping 39 colluders and three old disks with no wait.** M1 has the proof.
 
 ## What it costs
-Before, a member waited up to 20 s for its mirrors even if colluders lied, and any one honest mirror then stopped it. Now liars and stale members that add up to 40 give it leave at once, unless a mirror's proof comes first.
-One liar is enough beside 39 that were cut off. A fork still takes 42 that collude or have old disks. And leave spreads: 40 members whose mirrors misled them mislead all.
-An answer is 8 bytes longer.
+Before, a member whose mirrors were all down never voted. Now it votes after 20 s if 40 peers speak for its height, and liars, stale members and misled ones can add up to that.
+A fork still takes 42 that collude or have old disks. An answer is 8 bytes longer.
+
+## The mirrors have their chance first
+At first the word of 40 gave leave at once, and we took that for a weakness only against liars. A tester forked it with no liar ([GU1](bugs/GU1-peers-outrun-a-sound-mirror.md)):
+one member with a restored mirror, beside f that were cut off, freed members whose own mirrors were sound and a little slow. The model had given all members the same mirror, and so could not show this.
+
+| option | verdict |
+| --- | --- |
+| 40 at once | It forks where `e9cccf82` does not (measured). |
+| 40, always after 20 s | Every restart beside a dead mirror would cost 20 s, so a rolling restart could stop agreement (by reasoning). |
+| 40, once each mirror has answered or failed once | A mirror that is still starting, or whose first request is lost, would count as dead (by reasoning). |
+| 79 at once, and 40 after 20 s | One misled member would tip 39 liars and 39 stale ones. To ask 81 costs nothing within 39 faults (by reasoning). |
+| **81 at once, and 40 after 20 s** | Chosen. If 81 speak falsely, they could fork without this member. With at most 39 faults, 81 are there to speak. |
+| Count only peers whose leave came from peers | After a restart of all nobody has such leave, so UP3 would halt again (by reasoning). |
+
+The wait is on the monotonic clock and only delays a vote, so it is not the rule that "Why not the clock" rejects. It begins when the member hears its peers, since its network may be down until then.
+The figures under "The problem" are from before this wait. With it, WA1 and UP3 went on again (one run each).
+
+These are measured on real processes, once each, on crowded cores. Seven members restarted with every mirror dead.
+
+| restarts | all voted after |
+| --- | --- |
+| one by one, 1 s apart | 0.4 s |
+| f together | 1.9 s |
+| all but f + 1 together | 21.4 s |
+| one by one, 1 s apart, beside f dead | 19.6 s |
+| one by one through a handover, and then f more at once | 17.9 s |
+
+These attempts gave no second value. Each had four members, of which one was cut off and kept its leave, and sound mirrors that were paused.
+- Three went back to each of the last two heights before a handover showed in the lineage, after the next committee had made blocks. None voted in 28 s.
+- Three went back, of which one ran `e9cccf82` and one had `risk-old-disks`. The stale one ran `e9cccf82` too. None voted in 28 s.
+- Three went back one by one, 4 s apart. Their peers showed each its old votes, so all three lost their records, and agreement stopped for want of resumes, as it must.
+  A second restore in that run proves little, since the mirrors were woken by mistake.
+
+Delayed answers, restores before the seal, and committees that grow or shrink were only reasoned about. An answer is signed for one committee and one nonce, and stays true however late it comes.
+Leave from peers shows that the next height was not even decided, so no old vote can complete its seal.
+
+The test that replaced `TestAMemberSaysWhatItHasSeenDecidedOnlySinceItsStart` is stricter. With a member that tells of decisions while it waits, it failed in 3 runs of 3, and the old one in 1 of 3.
+YG2's test had lost its limit of 25 s, and has it again.
 
 ## What was run
 **The model** (`lab/model/guard.go`) allows any number of restores. It found no fork in 45,687 states of four members, with or without a mirror, or in 657,342 of five. It also holds at a handover, and beside a member with no guard or two of the earlier release.
-Nine weakened rules each fork, and so do one liar and a restored mirror. Its first form heard one peer at a time and counted restores, and took up to 2.5 million states for four members.
+Nine weakened rules each fork. One liar or one restored mirror forks it only without the wait for the mirrors, or if the sound ones do not answer. Its first form heard one peer at a time and counted restores, and took up to 2.5 million states for four members.
 It takes a proof to be true, which holds only within the bound, and it leaves out restores before the seal.
 
 **The simulation** (`TestGuard`) passed its first 64 schedules, with 576 crashes, 53 handovers and 48 restored quorums. Two planted flaws fork at seed 2: f peers, and answers from members that wait. Leave that ends at a handover halts at seed 4.
-Its mirror never answers, so it does not test G2, and it restores nobody around a handover.
+Its mirror never answers, so it tests neither G2 nor what the wait prevents, and it restores nobody around a handover.
 
 **A first restore on real processes proved nothing.** The script read the height before the members had started, so the snapshots were of the newest block. The table has the second.
 

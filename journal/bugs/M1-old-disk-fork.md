@@ -82,3 +82,7 @@ A chain for draws takes three commands, and not two.
 **On real processes.** Four members went back to snapshots while their mirror was cut off. With the old wait of 20 s, round 32 got a second value. Now none votes until the mirror is back.
 
 **This made P24 weaker,** which now has that condition: we chose a halt over two values. Most fault scenarios, and most of the promise check, start from a devnet, and so still play their restarts with the guard off.
+
+## Peers can lift the guard too
+Since [peers give leave](../leave-to-vote.md), a member whose mirrors show nothing for 20 s takes the word of f + 1. Liars, members that were cut off and misled members add up to that.
+`TestOneMisledMemberBesideStaleOnesFreesNobodyWhoseMirrorIsDown` is expected to fail. At `e9cccf82` those members would have waited for their mirrors, and also halted after an ordinary power cut.
