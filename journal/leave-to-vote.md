@@ -99,6 +99,9 @@ Leave from peers shows that the next height was not even decided, so no old vote
 The test that replaced `TestAMemberSaysWhatItHasSeenDecidedOnlySinceItsStart` is stricter. With a member that tells of decisions while it waits, it failed in 3 runs of 3, and the old one in 1 of 3.
 YG2's test had lost its limit of 25 s, and has it again.
 
+With the wait, `TestGuard` passed 40 schedules, and its three planted flaws were still found. The scenarios `upgrade` and `restore-running` passed.
+`handover-amnesia` and `rollback-record` first failed before any fault, on four cores that other tests kept full, and `TestOnlyAnOrderToStopEndsAServer` timed out in the same minutes. Without that load all three passed. That it was the cause is inferred.
+
 ## What was run
 **The model** (`lab/model/guard.go`) allows any number of restores. It found no fork in 45,687 states of four members, with or without a mirror, or in 657,342 of five. It also holds at a handover, and beside a member with no guard or two of the earlier release.
 Nine weakened rules each fork. One liar or one restored mirror forks it only without the wait for the mirrors, or if the sound ones do not answer. Its first form heard one peer at a time and counted restores, and took up to 2.5 million states for four members.
