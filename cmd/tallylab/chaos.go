@@ -2,11 +2,14 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -21,8 +24,8 @@ import (
 
 type chaosFlags struct {
 	chaos.Config
-	seeds, parallel int
-	asJSON          bool
+	seeds, parallel, cores int
+	asJSON                 bool
 }
 
 func chaosCommand() *cobra.Command {
@@ -32,9 +35,10 @@ func chaosCommand() *cobra.Command {
 		Short: "Attack a cluster of real processes, and judge each promise",
 		Long: `Run scenarios, each on a new cluster under read load, and judge what clients got.
 Scenarios joined by + follow one another on one cluster. A name that ends in
-:at-make, :few-readers or :members=N has that flag for itself. With --parallel, the longest start first.
-Without arguments, list the scenarios. With --dir, each run's logs and history are kept.`,
-		Example: "  tallylab chaos all --parallel 8\n  tallylab chaos halt --members 120 --seed 7 --dir halt",
+:at-make, :few-readers or :members=N has that flag for itself. With --parallel or --cores,
+several are played at once. The longest start first, and no two in the same second.
+Without arguments, list the scenarios. A failed run's logs and history are kept, and with --dir every run's.`,
+		Example: "  tallylab chaos all --cores 16\n  tallylab chaos halt --members 120 --seed 7 --dir halt",
 		RunE: func(cmd *cobra.Command, names []string) error {
 			if len(names) == 0 {
 				return listScenarios(cmd.OutOrStdout())
@@ -46,12 +50,17 @@ Without arguments, list the scenarios. With --dir, each run's logs and history a
 			if c.Lab, err = os.Executable(); err != nil {
 				return err
 			}
+			temporary := c.Dir == ""
 			remove, err := rig.Prepare(cmd.Context(), &c.Config.Config)
 			if err != nil {
 				return err
 			}
-			defer remove()
-			return c.playAll(cmd.Context(), queue, cmd.OutOrStdout(), cmd.ErrOrStderr())
+			failed, err := c.playAll(cmd.Context(), queue, cmd.OutOrStdout(), cmd.ErrOrStderr())
+			if temporary && len(failed) > 0 {
+				return errors.Join(err, removeAllBut(c.Dir, failed))
+			}
+			remove()
+			return err
 		},
 	}
 	f := cmd.Flags()
@@ -60,6 +69,8 @@ Without arguments, list the scenarios. With --dir, each run's logs and history a
 	f.Uint64Var(&c.Seed, "seed", 1, "what fixes the victims and the moments")
 	f.IntVar(&c.seeds, "seeds", 1, "how many seeds to try, from --seed on")
 	f.IntVar(&c.parallel, "parallel", 1, "how many clusters to run at once")
+	f.IntVar(&c.cores, "cores", 0, "run as many clusters at once as fit on this many cores, by what each costs")
+	cmd.MarkFlagsMutuallyExclusive("parallel", "cores")
 	f.IntVar(&c.Load, "load", 1000, "reads a second from the mirrors, beside the recorded ones")
 	f.BoolVar(&c.AtMake, "at-make", false, "strike while a block is sent and vouched for, and not while it is voted on")
 	f.BoolVar(&c.FewReaders, "few-readers", false, "give only f + 1 members readers, so that the rest are quiet")
@@ -77,28 +88,37 @@ func listScenarios(w io.Writer) error {
 	return table.Flush()
 }
 
-func (c chaosFlags) playAll(ctx context.Context, queue []entry, out, progress io.Writer) error {
+// playAll returns the folders of the runs that failed.
+func (c chaosFlags) playAll(ctx context.Context, queue []entry, out, progress io.Writer) (failed []string, err error) {
 	var mu sync.Mutex
 	tally := map[string]int{}
 	runs, ctx := errgroup.WithContext(ctx)
-	c.OtherDevnets = max(1, min(c.parallel, len(queue)*c.seeds)) - 1
-	runs.SetLimit(c.OtherDevnets + 1)
-	if c.OtherDevnets > 0 {
+	count := len(queue) * c.seeds
+	door := equalPlaces(c.parallel)
+	if c.cores > 0 {
+		door = byCost(c.cores)
+	}
+	c.OtherDevnets = max(1, min(door.starters, count)) - 1
+	together := count > 1 && (c.parallel > 1 || c.cores > 0)
+	if together {
 		longestFirst(queue)
 	}
-	for k := range len(queue) * c.seeds {
+	for k := range count {
 		s, config, story := queue[k%len(queue)], c.Config, new(bytes.Buffer)
 		s.adjust(&config)
 		config.Seed += uint64(k / len(queue))
 		config.Dir = filepath.Join(c.Dir, fmt.Sprintf("%s-%d", strings.ReplaceAll(s.Name, ":", "-"), config.Seed))
 		config.Progress = progress
-		if c.OtherDevnets > 0 {
+		if together {
 			config.Progress = story // told only if the run fails
 		}
+		leave, err := door.enter(ctx, chaos.Cores(s.Scenario, config.Members))
+		if err != nil {
+			err = cmp.Or(runs.Wait(), err)
+			return failed, err
+		}
 		runs.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
+			defer leave()
 			began := time.Now()
 			result, err := chaos.Play(ctx, s.Scenario, config)
 			if err != nil {
@@ -109,21 +129,34 @@ func (c chaosFlags) playAll(ctx context.Context, queue []entry, out, progress io
 			defer mu.Unlock()
 			tally[result.Outcome()]++
 			if !result.Passed() {
+				failed = append(failed, config.Dir)
 				story.WriteTo(progress)
+				fmt.Fprintf(progress, "the logs and the history are kept in %s\n", config.Dir)
 			}
 			if c.asJSON {
 				return printJSON(out, result)
 			}
-			result.Print(out, len(queue)*c.seeds == 1)
+			result.Print(out, count == 1)
 			return nil
 		})
 	}
 	if err := runs.Wait(); err != nil {
-		return err
+		return failed, err
 	}
 	fmt.Fprintf(progress, "%d passed, %d failed, %d skipped\n", tally["ok"], tally["FAIL"], tally["skip"])
 	if tally["FAIL"] > 0 {
-		return errBroken
+		return failed, errBroken
 	}
-	return nil
+	return nil, nil
+}
+
+// removeAllBut empties a folder of everything but the paths to keep.
+func removeAllBut(dir string, keep []string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if path := filepath.Join(dir, entry.Name()); !slices.Contains(keep, path) {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
 }

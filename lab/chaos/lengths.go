@@ -17,6 +17,16 @@ func Seconds(s Scenario) (seconds int) {
 
 const unknownLength = 200
 
+// Cores is what a queue sets aside for a scenario, which is about twice what it uses once it has started.
+// One that changes its committee has four times as many rounds.
+func Cores(s Scenario, members int) float64 {
+	each := 2.0 / 3
+	if s.Changing {
+		each = 2
+	}
+	return each * float64(members) / 7
+}
+
 // lengths holds the seconds that "tallylab chaos" printed for the scenarios that have been timed.
 var lengths = map[string]int{
 	"handover-split":      569,

@@ -15,7 +15,7 @@ fi
 echo "{\"Replace\": {\"$PWD/$poll\": \"$scratch/poll.go\"}}" >"$scratch/overlay.json"
 CGO_ENABLED=0 go build -overlay "$scratch/overlay.json" -o "$scratch/" ./cmd/...
 
-"$scratch/tallylab" chaos --bin "$scratch/tallyglass" amnesia-fork "$@" >"$scratch/said" 2>&1 || true
+"$scratch/tallylab" chaos --dir "$scratch/run" --bin "$scratch/tallyglass" amnesia-fork "$@" >"$scratch/said" 2>&1 || true
 if ! grep -A 2 'one-value  *BROKEN' "$scratch/said"; then
 	cat "$scratch/said"
 	echo "the weakened poll did not fork, so the scenario no longer attacks it"

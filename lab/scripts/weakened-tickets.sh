@@ -23,7 +23,7 @@ weaken "$parts" 'a.Owed = Withheld, result' 'a.Owed = Withheld, nil'
 echo "{\"Replace\": {\"$PWD/$stamp\": \"$scratch/stamp.go\", \"$PWD/$parts\": \"$scratch/parts.go\"}}" >"$scratch/overlay.json"
 CGO_ENABLED=0 go build -overlay "$scratch/overlay.json" -o "$scratch/" ./cmd/...
 
-"$scratch/tallylab" chaos --bin "$scratch/tallyglass" crooked-tickets "$@" >"$scratch/said" 2>&1 || true
+"$scratch/tallylab" chaos --dir "$scratch/run" --bin "$scratch/tallyglass" crooked-tickets "$@" >"$scratch/said" 2>&1 || true
 for verdict in "two results" "a chosen result" "a hidden result"; do
 	if ! grep -m 1 "FAILED: $verdict" "$scratch/said"; then
 		cat "$scratch/said"

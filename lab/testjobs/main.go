@@ -1,0 +1,124 @@
+// Testjobs deals the Go tests of some folders into jobs of about a minute, for .ci/run.
+//
+//	go run ./lab/testjobs [-race] FOLDER...
+//
+// Each line has a job's queue (timed or untimed), its rank, its folder and its flags for "go test".
+// The rank is the seconds that its package needs in that queue, since slow packages have the slow tests.
+// The queue comes from the tests' source, so a test that moves to a fake clock changes queues by itself.
+// A folder's last job skips the tests of the others and names none of its own, so every test runs exactly once.
+package main
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+const (
+	jobSeconds   = 60
+	helperFolder = "internal/testkit"
+)
+
+// A job is some tests of one package, which one process runs.
+type job struct {
+	queue   string
+	seconds int
+	tests   []string
+}
+
+func main() {
+	race := flag.Bool("race", false, "make the jobs for the race detector")
+	flag.Parse()
+	log.SetFlags(0)
+	helpers, err := readHelpers(helperFolder)
+	if err != nil {
+		log.Fatal(err)
+	}
+	for _, folder := range flag.Args() {
+		lines, err := describe(helpers, folder, *race)
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Print(strings.Join(lines, ""))
+	}
+}
+
+func readHelpers(parent string) (graph, error) {
+	helpers := graph{}
+	folders, err := filepath.Glob(parent + "/*")
+	for _, folder := range folders {
+		if _, err := helpers.read(folder+"/*.go", filepath.Base(folder)+"."); err != nil {
+			return nil, err
+		}
+	}
+	return helpers, err
+}
+
+// describe returns a line for each job of a folder.
+func describe(helpers graph, folder string, race bool) (lines []string, err error) {
+	g := maps.Clone(helpers)
+	tests, err := g.read(folder+"/*_test.go", "")
+	if err != nil {
+		return nil, err
+	}
+	seconds := cmp.Or(lengths[folder].plain, usualLength)
+	if race {
+		seconds = cmp.Or(lengths[folder].race, usualLength)
+	}
+	jobs := deal(tests, seconds, cmp.Or(mostJobs[folder], len(tests)), func(test string) string { return queueOf(g, folder, test) })
+	var named []string
+	for i, j := range jobs {
+		flags := "-run=" + anyOf(j.tests)
+		if i == len(jobs)-1 {
+			flags = "-skip=" + anyOf(named)
+		}
+		named = append(named, j.tests...)
+		// Go 1.26's race detector can crash when two threads fire timers of one fake clock.
+		// Races are found on one thread all the same.
+		if race && slices.ContainsFunc(j.tests, g.mayFake) {
+			flags += " -cpu=1"
+		}
+		lines = append(lines, fmt.Sprintln(j.queue, j.seconds, folder, flags))
+	}
+	return lines, nil
+}
+
+func queueOf(g graph, folder, test string) string {
+	switch {
+	case folder == "lab/sim": // its tests start processes, which keep a fake clock
+		return "untimed"
+	case g.timed(test), strings.HasPrefix(folder, helperFolder): // a helper's own tests try it on both clocks
+		return "timed"
+	}
+	return "untimed"
+}
+
+// deal divides a package's tests among one job or more. Neighbours in a file tend to cost alike, so they go round like cards.
+func deal(tests []string, seconds, most int, queueOf func(test string) string) (jobs []job) {
+	if len(tests) == 0 {
+		return []job{{queue: "timed", seconds: seconds}}
+	}
+	byQueue := map[string][]string{}
+	for _, test := range tests {
+		queue := queueOf(test)
+		byQueue[queue] = append(byQueue[queue], test)
+	}
+	for _, queue := range []string{"untimed", "timed"} {
+		own := byQueue[queue]
+		share := seconds * len(own) / len(tests)
+		hands := make([]job, min(len(own), share/jobSeconds+1, most))
+		for i, test := range own {
+			hand := &hands[i%len(hands)]
+			*hand = job{queue, share, append(hand.tests, test)}
+		}
+		jobs = append(jobs, hands...)
+	}
+	return jobs
+}
+
+func anyOf(tests []string) string { return "^(" + strings.Join(tests, "|") + ")$" }
