@@ -49,12 +49,12 @@ stage_compile() {
 	wait $!
 }
 
-# The README's very command, but with no result taken from Go's cache.
+# The README's very command, on the two cores that it names, but with no result taken from Go's cache.
 jobs_readme() { echo "timed 9999 readme_command"; }
 
 readme_command() {
 	in_memory
-	GOFLAGS="$(go env GOFLAGS) -count=1" sh -euxc "$(grep -m 1 '^    go test ' README.md || echo false)"
+	GOFLAGS="$(go env GOFLAGS) -count=1" on 2 sh -euxc "$(grep -m 1 '^    go test ' README.md || echo false)"
 }
 
 # Every Go test of both modules, and then their short form under the race detector.

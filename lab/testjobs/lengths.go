@@ -4,24 +4,26 @@ const usualLength = 15
 
 // lengths holds roughly the seconds that the slow packages take in one process. They only size and order the jobs.
 var lengths = map[string]struct{ plain, race int }{
-	"client":                 {200, 1000},
+	"client":                 {400, 1000},
 	"cmd/tallyglass":         {300, 1200},
 	"draw":                   {35, 200},
 	"draw/importer":          {25, 150},
 	"internal/api":           {90, 150},
 	"internal/fetch":         {120, 200},
-	"internal/member":        {350, 600},
+	"internal/member":        {450, 600},
 	"internal/member/agree":  {90, 400},
 	"internal/member/order":  {40, 200},
 	"internal/member/reveal": {60, 200},
-	"internal/mirror":        {90, 200},
-	"internal/store":         {100, 1000},
-	"lab/bias":               {100, 1000},
+	"internal/mirror":        {270, 300},
+	"internal/ops/export":    {70, 200},
+	"internal/spec":          {45, 200},
+	"internal/store":         {210, 1000},
+	"lab/bias":               {50, 1000},
 	"lab/fake/stub":          {50, 55},
 	"lab/load":               {55, 55},
-	"lab/model":              {100, 200},
-	"lab/sim":                {200, 300},
-	"lab/storm":              {220, 300},
+	"lab/model":              {70, 200},
+	"lab/sim":                {450, 450},
+	"lab/storm":              {480, 480},
 }
 
 // mostJobs limits the packages whose every job starts several beacons.
