@@ -2,8 +2,11 @@
 # Plays stages, and reports on them. A stage is one job or more, and each job runs in a process of its own.
 #
 #   stage_NAME   is a stage of one job
-#   jobs_NAME    prints a line for each job of a stage: its queue, its estimated seconds, and its command
+#   jobs_NAME    prints a line for each job of a stage: its queue, its rank, and its command
 #   tools_NAME   names what the stage needs installed
+#
+# The queue is "timed" if a busy machine could fail the job, and otherwise "untimed", or "spare" if it can be left until last.
+# The highest ranks start first, so those go to the longest jobs.
 
 : "${cores:?}"
 logs=bin/ci
@@ -27,6 +30,7 @@ begin() {
 	trap 'chmod -R u+w "$CI_SCRATCH"; rm -rf "$CI_SCRATCH"' EXIT
 	chmod 755 "$CI_SCRATCH" # nginx and some other tests' programs run as another user
 	mkdir -m 1777 "$CI_SCRATCH/t"
+	enqueue
 	mkdir -p "$logs"
 	: >"$logs/times"
 	: >"$logs/jobs"
@@ -62,6 +66,8 @@ open_stage() {
 	echo "== $1 is queued at ${SECONDS}s"
 }
 
+is_open() { [ -e "$CI_SCRATCH/$1.count" ]; }
+
 # play STAGE... runs stages of one job, one after another.
 play() {
 	local stage
@@ -71,10 +77,11 @@ play() {
 	done
 }
 
-# enqueue STAGE... fills the two queues with the stages' jobs, longest first. A stage of one job counts as untimed, and long.
+# enqueue STAGE... fills the queues with the stages' jobs. A stage of one job counts as untimed, and long.
 enqueue() {
 	local stage queue jobs
 	queues=$(mktemp -d -p "$CI_SCRATCH")
+	touch "$queues/all"
 	for stage in "$@"; do
 		jobs="untimed 9999 stage_$stage"
 		if defined "jobs_$stage"; then
@@ -83,15 +90,15 @@ enqueue() {
 		open_stage "$stage" "$(wc -l <<<"$jobs")"
 		sed -E "s/^\S+ \S+/& $stage/" <<<"$jobs" >>"$queues/all"
 	done
-	for queue in timed untimed; do
+	for queue in timed untimed spare; do
 		awk -v queue=$queue '$1 == queue' "$queues/all" | sort -s -k 2,2nr >"$queues/$queue"
 	done
 }
 
-# work QUEUE COUNT runs a queue's jobs, so many at once. Several callers can share a queue.
+# work QUEUE COUNT [COMMAND] runs a queue's jobs, so many at once, and the command before each. Several callers can share a queue.
 work() (
 	for _ in $(seq "$2"); do
-		worker "$queues/$1" &
+		worker "$queues/$1" "${3:-true}" &
 	done
 	wait
 )
@@ -100,12 +107,17 @@ worker() {
 	local job number=0
 	while read -ra job; do
 		number=$((number + 1))
+		[ ! -e "$1.$number" ] || continue
+		"$2"
 		if mkdir "$1.$number" 2>/dev/null; then play_job "${job[@]:2}"; fi # only one worker can claim it
 	done <"$1"
 }
 
 # Prints the clock ticks in which the machine's cores had work to do, and those of them that its host took.
 ticks() { awk '{ print $2 + $3 + $4 + $7 + $8 + $9, $9; exit }' /proc/stat; }
+
+# host_share SECONDS waits so long, and prints the percentage of the working time that the host took meanwhile.
+host_share() { echo "$(ticks) $(sleep "$1" && ticks)" | awk '{ print int(100 * ($4 - $2) / ($3 - $1 + 1)) }'; }
 
 # play_job STAGE COMMAND... runs a job, and notes how it ended. The stage's last job prints what they all said,
 # so that stages side by side do not mix their lines.

@@ -87,6 +87,8 @@ race_tests() { # FOLDER FLAG...
 # Prints the folder and the name of every fuzzer, in whichever module.
 fuzzers() { each '*_test.go' -- grep -Ho '^func Fuzz\w*' | sed 's|/[^/]*:func | |'; }
 
+build_fuzzers() { fuzzers | cut -d ' ' -f 1 | uniq | xargs -P 4 -I {} go test -C {} -c -fuzz . -o /dev/null; }
+
 # Every fuzzer gets an equal part of all cores for FUZZ_SECONDS. An input that fails is left
 # in its package's testdata/fuzz: commit it with the fix, and it becomes a test.
 stage_fuzz() {
@@ -97,7 +99,7 @@ stage_fuzz() {
 	waves=$(((count - 1) / (2 * cores) + 1))
 	at_once=$(((count - 1) / waves + 1))
 	# They are built first, so that no compiler takes a fuzzer's time.
-	fuzzers | cut -d ' ' -f 1 | uniq | xargs -P 4 -I {} go test -C {} -c -fuzz . -o /dev/null
+	build_fuzzers
 	export -f fuzz_one
 	fuzzers | xargs -P "$at_once" -L 1 bash -c 'fuzz_one "$@"' - $((share * at_once / cores + 1)) $(((cores - 1) / at_once + 1))
 }
@@ -133,16 +135,18 @@ jobs_sim() {
 	schedules TestResumes $((3 * cores + 20))
 	schedules TestThieves $((cores / 2 + 2))
 	for flaw in lab/sim/testdata/*.txtar; do
-		echo "untimed 200 simulate 60m ^TestFlawsAreFound\$/^$(basename "$flaw" .txtar)\$ 1-5000 -flaws"
+		echo "untimed 700 simulate 60m ^TestFlawsAreFound\$/^$(basename "$flaw" .txtar)\$ 1-5000 -flaws"
 	done
 }
 
-# schedules TEST COUNT deals the seeds from 1 to COUNT into jobs. TestSchedules has the shortest, and fills the queue's end.
+# schedules TEST COUNT deals the seeds from 1 to COUNT into jobs.
+# TestSchedules has most of them, and the cheapest. A quarter of its jobs even out the queue's end, and the rest are spare.
 schedules() {
-	local first size=40 seconds=100
-	[ "$1" != TestSchedules ] || seconds=20
+	local first size=20 place="untimed 400"
+	[ "$1" != TestSchedules ] || size=40 place="untimed 20"
 	for first in $(seq 1 $size "$2"); do
-		echo "untimed $seconds simulate 30m $1 $first-$((first + size - 1 < $2 ? first + size - 1 : $2))"
+		[[ $1 != TestSchedules || $first -le $(($2 / 4)) ]] || place="spare 0"
+		echo "$place simulate 30m $1 $first-$((first + size - 1 < $2 ? first + size - 1 : $2))"
 	done
 }
 
@@ -199,7 +203,7 @@ stage_faults() {
 	fi
 	prepare_faults
 	# Like 120, nine is 3f + 3, so that three rebuilt members complete the second quorum.
-	chaos --cores $((cores * 7 / 8)) all \
+	chaos --cores $((cores * 13 / 16)) all \
 		{amnesia-fork,wiped-fork,two-wipes,false-polls}:members=9 \
 		{power-cut,halt,split,reset-all,rollback-record,corrupt,failing-disk,stalled-wipe}:at-make \
 		{kill,pause,halt,kill-all,partition,one-way,wipe,slow-clocks,bad-shares,everything}:few-readers

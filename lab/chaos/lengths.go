@@ -17,7 +17,7 @@ func Seconds(s Scenario) (seconds int) {
 
 const unknownLength = 200
 
-// Cores is what a queue sets aside for a scenario, which is about twice what it uses once it has started.
+// Cores is what a queue sets aside for a scenario, which is about twice what it needs once it has started.
 // One that changes its committee has four times as many rounds.
 func Cores(s Scenario, members int) float64 {
 	each := 2.0 / 3
