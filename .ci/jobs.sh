@@ -30,7 +30,8 @@ begin() {
 	trap 'chmod -R u+w "$CI_SCRATCH"; rm -rf "$CI_SCRATCH"' EXIT
 	chmod 755 "$CI_SCRATCH" # nginx and some other tests' programs run as another user
 	mkdir -m 1777 "$CI_SCRATCH/t"
-	enqueue
+	queues=$CI_SCRATCH
+	: >"$queues/spare"
 	mkdir -p "$logs"
 	: >"$logs/times"
 	: >"$logs/jobs"
@@ -81,7 +82,6 @@ play() {
 enqueue() {
 	local stage queue jobs
 	queues=$(mktemp -d -p "$CI_SCRATCH")
-	touch "$queues/all"
 	for stage in "$@"; do
 		jobs="untimed 9999 stage_$stage"
 		if defined "jobs_$stage"; then
