@@ -24,7 +24,7 @@ skip() { echo "skipped: $1" && exit "$skipped"; }
 # begin makes the run's own folder, in memory if programs can run from there and it has 16 GiB free.
 begin() {
 	local parent=${TMPDIR:-/tmp}
-	if findmnt -bn -O exec -o AVAIL /dev/shm | awk '$1 >= 2^34 { found = 1 } END { exit !found }'; then parent=/dev/shm; fi
+	if findmnt -bn -o AVAIL,OPTIONS /dev/shm | awk '{ fit = $1 >= 2^34 && !/noexec/ } END { exit !fit }'; then parent=/dev/shm; fi
 	CI_SCRATCH=$(mktemp -d -p "$parent" ci.XXXX)
 	export CI_SCRATCH
 	trap 'chmod -R u+w "$CI_SCRATCH"; rm -rf "$CI_SCRATCH"' EXIT

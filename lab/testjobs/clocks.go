@@ -2,6 +2,7 @@ package main
 
 import (
 	"go/ast"
+	"go/build"
 	"go/parser"
 	"go/token"
 	"path"
@@ -103,12 +104,19 @@ func (g graph) reach(test string, throughMethods bool) []string {
 // would leave a test on the real clock without cores.
 func (g graph) fake(test string) bool { return slices.Contains(g.reach(test, false), "synctest.Test") }
 
-// timed reports whether a busy machine might fail a test. A wrong yes costs only time.
-func (g graph) timed(test string) bool {
-	return !g.fake(test) && slices.ContainsFunc(g.reach(test, true), realTime.MatchString)
+// waits reports whether a test shows any sign of real time. A wrong yes only makes CI slower.
+func (g graph) waits(test string) bool {
+	return slices.ContainsFunc(g.reach(test, true), realTime.MatchString)
 }
 
 // mayFake reports whether a test could enter such a bubble, by any way.
 func (g graph) mayFake(test string) bool {
 	return slices.Contains(g.reach(test, true), "synctest.Test")
+}
+
+// reachesOut reports whether a folder's package, apart from its tests, uses the network or starts programs.
+func reachesOut(folder string) (bool, error) {
+	p, err := build.ImportDir(folder, 0)
+	outward := func(name string) bool { return name == "net" || name == "net/http" || name == "os/exec" }
+	return slices.ContainsFunc(p.Imports, outward), err
 }

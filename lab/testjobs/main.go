@@ -24,6 +24,9 @@ const (
 	helperFolder = "internal/testkit"
 )
 
+// simulations start programs, but their tests keep a clock of their own.
+var simulations = []string{"lab/sim", "lab/bias"}
+
 // A job is some tests of one package, which one process runs.
 type job struct {
 	queue   string
@@ -66,11 +69,17 @@ func describe(helpers graph, folder string, race bool) (lines []string, err erro
 	if err != nil {
 		return nil, err
 	}
+	out, err := reachesOut(folder)
+	if err != nil {
+		return nil, err
+	}
 	seconds := cmp.Or(lengths[folder].plain, usualLength)
 	if race {
 		seconds = cmp.Or(lengths[folder].race, usualLength)
 	}
-	jobs := deal(tests, seconds, cmp.Or(mostJobs[folder], len(tests)), func(test string) string { return queueOf(g, folder, test) })
+	queue := func(test string) string { return queueOf(g, folder, test, out) }
+	jobs := deal(tests, seconds, cmp.Or(mostJobs[folder], len(tests)), queue)
+	ownBubbles := folder == "lab/sim" || strings.HasPrefix(folder, helperFolder) // which their tests' source does not show
 	var named []string
 	for i, j := range jobs {
 		flags := "-run=" + anyOf(j.tests)
@@ -80,7 +89,7 @@ func describe(helpers graph, folder string, race bool) (lines []string, err erro
 		named = append(named, j.tests...)
 		// Go 1.26's race detector can crash when two threads fire timers of one fake clock.
 		// Races are found on one thread all the same.
-		if race && slices.ContainsFunc(j.tests, g.mayFake) {
+		if race && (ownBubbles || slices.ContainsFunc(j.tests, g.mayFake)) {
 			flags += " -cpu=1"
 		}
 		lines = append(lines, fmt.Sprintln(j.queue, j.seconds, folder, flags))
@@ -88,11 +97,17 @@ func describe(helpers graph, folder string, race bool) (lines []string, err erro
 	return lines, nil
 }
 
-func queueOf(g graph, folder, test string) string {
+// queueOf sorts a test. If its package uses the network or starts programs, the test's own source may show no sign
+// of the real clock, so only a fake one makes it untimed.
+func queueOf(g graph, folder, test string, reachesOut bool) string {
 	switch {
-	case folder == "lab/sim": // its tests start processes, which keep a fake clock
+	case slices.Contains(simulations, folder):
 		return "untimed"
-	case g.timed(test), strings.HasPrefix(folder, helperFolder): // a helper's own tests try it on both clocks
+	case strings.HasPrefix(folder, helperFolder): // a helper's own tests try it on both clocks
+		return "timed"
+	case g.fake(test):
+		return "untimed"
+	case reachesOut, strings.HasPrefix(folder, "lab/load"), g.waits(test):
 		return "timed"
 	}
 	return "untimed"

@@ -68,6 +68,18 @@ func TestATestsSourceChoosesItsQueue(t *testing.T) {
 	}
 }
 
+func TestAPackageThatUsesTheNetworkIsTimedOutsideBubbles(t *testing.T) {
+	jobsOf(t, "p", source, false)
+	chaintest.Must(0, os.WriteFile("p/p.go", []byte("package p\nimport \"net/http\""), 0o600))
+	var jobs [][]string
+	for _, line := range chaintest.Must(describe(chaintest.Must(readHelpers("helpers")), "p", false)) {
+		jobs = append(jobs, strings.Fields(line))
+	}
+	if running(jobs, "TestPure")[0][0] != "timed" || running(jobs, "TestInABubble")[0][0] != "untimed" {
+		t.Errorf("the jobs are %v", jobs)
+	}
+}
+
 func TestAFakeClockGetsOneThreadUnderTheRaceDetector(t *testing.T) {
 	for _, race := range []bool{false, true} {
 		for _, test := range []string{"TestInABubble", "TestPerhapsInABubble"} {
