@@ -124,7 +124,7 @@ stage_model() {
 	go test -count 1 -timeout 30m ./lab/model -large
 }
 
-# Whole members on a fake clock: a hundred seeded schedules for each core, fifteen with handovers, five with old disks, five with intents and three with resumes.
+# Whole members on a fake clock: a hundred seeded schedules for each core, fifteen with handovers, five with old disks, five with intents, three with resumes and one with the guard.
 # Then the same search on a product with each of some known flaws put in, all of which it must find.
 jobs_sim() {
 	local flaw
@@ -134,6 +134,7 @@ jobs_sim() {
 	schedules TestIntents $((5 * cores + 20))
 	schedules TestResumes $((3 * cores + 20))
 	schedules TestThieves $((cores / 2 + 2))
+	schedules TestGuard $((cores + 8))
 	for flaw in lab/sim/testdata/*.txtar; do
 		echo "untimed 700 simulate 60m ^TestFlawsAreFound\$/^$(basename "$flaw" .txtar)\$ 1-5000 -flaws"
 	done
