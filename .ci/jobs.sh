@@ -5,7 +5,8 @@
 #   jobs_NAME    prints a line for each job of a stage: its queue, its rank, and its command
 #   tools_NAME   names what the stage needs installed
 #
-# The queue is "timed" if a busy machine could fail the job, and otherwise "untimed", or "spare" if it can be left until last.
+# The queue is "timed" if a busy machine could fail the job, or "live" if even the timed jobs could.
+# Otherwise it is "untimed", or "spare" if the job can be left until last.
 # The highest ranks start first, so those go to the longest jobs.
 
 : "${cores:?}"
@@ -90,7 +91,7 @@ enqueue() {
 		open_stage "$stage" "$(wc -l <<<"$jobs")"
 		sed -E "s/^\S+ \S+/& $stage/" <<<"$jobs" >>"$queues/all"
 	done
-	for queue in timed untimed spare; do
+	for queue in live timed untimed spare; do
 		awk -v queue=$queue '$1 == queue' "$queues/all" | sort -s -k 2,2nr >"$queues/$queue"
 	done
 }

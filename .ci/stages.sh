@@ -60,7 +60,8 @@ readme_command() {
 # Every Go test of both modules, and then their short form under the race detector.
 jobs_test() { test_jobs plain_tests; }
 
-jobs_race() { test_jobs race_tests -race; }
+# The tests of the program and of the load have instrumented chains that must keep to the real clock, so no other test joins them.
+jobs_race() { test_jobs race_tests -race | sed -E '\, (cmd/tallyglass|lab/fake/stub|lab/load|lab/load/leases) ,s/^timed/live/'; }
 
 test_jobs() { # COMMAND FLAG...
 	local module
