@@ -146,7 +146,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Checking the tests that final handovers and the one hearing replaced](checking-replaced-tests.md)
 - [Testing the wiring by dropping its pieces](testing-the-wiring.md) (version 3)
 - [Moving the servers' tests to a fake clock](tests-on-a-fake-clock.md)
-- [Making CI quick](quick-ci.md)
+- [Making CI quick](quick-ci.md), and then [CI from queues](ci-queues.md)
 - [What could be deleted, and what had to stay](what-went.md)
 - [Running version 2 at full size](version-2-at-full-size.md) (version 2)
 - [What a peer may cost: one upload budget, and a charge for raw bytes](link-budgets.md) (version 2)

@@ -1,0 +1,52 @@
+# CI from queues
+
+`.ci/run` took 47 to 60 minutes on 32 cores, and often failed in tests that a busy machine makes late ([WD1](bugs/WD1-scenario-fails-on-a-slow-machine.md), [WD2](bugs/WD2-race-tests-starve.md)).
+[The first attempt](quick-ci.md) overlapped whole stages. This one deals the work into jobs, and asks of each whether a busy machine can fail it.
+The aim was 30 minutes, and the goal 20. **The whole has not been timed yet. It comes to about 30 minutes by calculation, and 20 is out of reach.**
+
+## Before and after
+
+The times before are from earlier runs' logs. Those after are measured on an idle machine with 32 EPYC cores where a range or "measured" says so, and otherwise calculated.
+
+| part | before, minutes | after, seconds | core-seconds |
+| --- | --- | --- | --- |
+| installing and compiling, from nothing | within the stages | 81, measured once | 1,200, measured |
+| `test`, `lint` | 5 | in the queues | 3,750 for the tests, measured on 6 shared cores |
+| `race` | 15 | in the queues | 7,400, scaled up from samples |
+| `sim`, `model`, `release` | 9 | in the queues | about 11,500 for `sim`, scaled up from over half of its jobs |
+| `large` | 6 | 165 to 168, beside the untimed queue | 775, measured |
+| the queues, with `large`, `js` and `outside` | | about 790 | about 23,000 |
+| `fuzz` | 5, with `js` | about 200 | 5,800 |
+| `faults` and its neighbours | 17 | about 680 | about 15,000, and 4,000 of spare schedules |
+
+That is about 49,000 core-seconds, which fill 32 cores for 25 minutes. So only cheaper tests can bring the run near 20: `lab/sim`, the scenarios, and `store`, `client` and `lab/bias` under the race detector.
+
+## The choices
+
+- **Tests are sorted one by one, from their source** (`lab/testjobs`). A list of packages would go stale. A rule by imports fails both ways, since `client` has 258 tests on a fake clock and about 20 others.
+  The first rule took any `time.Millisecond` or `t.Context()` for the real clock, and any variable called `net` for the network: `store`, `agree` and `lab/storm` all came out timed.
+  The second missed tests whose waiting is inside the product, such as those of `devnet`. So a package that uses the network is now timed outside bubbles.
+- **A package's last job skips what the others ran.** So no test can be missed, whatever the sorting overlooks. Before, a script compared the logs with a list.
+- **Untimed jobs yield, and timed ones are not pinned.** Warm-ups, loads and thread counts are computed from the cores that a process sees, so pinning would have changed them.
+  The untimed queue has idle priority and keeps off 8 of the 32 cores. `large` passed three times of three beside it, with the cores full of simulations and compilers.
+  Idle priority can starve a job: on 6 cores full of ordinary work, 500 empty jobs took five minutes. So a smaller machine runs the queues in turn.
+- **Fuzzers keep the machine to themselves.** We thought of paying them in CPU time and queueing them. But Go takes an input that lasts 10 s for a deadlock, which starving would cause.
+- **Each planted flaw is a job with two workers.** Most show within 50 schedules, so 32 workers mostly ran schedules that were thrown away. The 45 that ended in time cost 2,300 to 3,000 core-seconds with their builds.
+  The dearest, `no-second-copy`, takes five minutes, so flaws start early.
+- **Scenarios are admitted by cost,** two cores for one that changes its committee and two thirds for another. The next starts 1.5 s later for each such core.
+  A warm-up still counts on two cores, as it did with 16 places on 32. Their files stay on the disk, since slow flushes are part of what they meet.
+- **Three quarters of `TestSchedules` run in the scenarios' gaps,** eight at a time and at idle priority. That gains about 2 minutes (calculated), and has not been tried.
+  Compilers beside the scenarios were suspected in WD1, so only these jobs go there. None starts while the host takes 5% or more.
+
+| cores given to the 122 scenarios | 24 | 26 | 28 | 32 |
+| --- | --- | --- | --- | --- |
+| seconds, calculated from their lengths | 740 | 678 | 636 | 570 |
+| most at once | 36 | 39 | 42 | 38 |
+
+We played 54 runs on 28 cores, beside `offices` and `control`. All passed in three trials of three, in 213 to 255 s, with the host taking nothing. `draws` lagged by at most 0.06 s.
+**But they used about 0.7 cores each, where samples on two cores had shown 0.3 to 0.4.** Perhaps idle threads spin when cores are free. We took 26 for slack. No trial had a host that took much.
+
+## The README's command
+
+`go test ./...` needs 3,750 core-seconds, or over half an hour on two cores. To fit five minutes, nine tenths of that would have to skip itself, and a contributor who tests one package would silently get a part of it.
+So the README names packages: the libraries but for `client`, the cryptography, the formats and agreement. That took 218 s on two cores, with the host taking 22% (measured once). `go test ./...` still runs everything.
