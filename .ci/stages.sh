@@ -26,6 +26,7 @@ stage_lint() {
 		check go vet -C "$module" ./...
 		check go run -C "$module" "$staticcheck" ./...
 	done
+	flock .ci true # a tool is there some time before its installer has finished
 	check each '*.sh' .ci/run -- shellcheck -x
 	check each '*.yml' '*.yaml' -- yamllint --strict -c .ci/lint/yamllint.yml
 	check each '*.py' -- /usr/bin/flake8
@@ -53,7 +54,6 @@ stage_compile() {
 jobs_readme() { echo "timed 9999 readme_command"; }
 
 readme_command() {
-	in_memory
 	GOFLAGS="$(go env GOFLAGS) -count=1" on 2 sh -euxc "$(grep -m 1 '^    go test ' README.md || echo false)"
 }
 
@@ -70,16 +70,22 @@ test_jobs() { # COMMAND FLAG...
 	done | xargs -d '\n' realpath --relative-to . | xargs go run ./lab/testjobs "${@:2}" | sed -E "s/^\S+ \S+/& $1/"
 }
 
+# These test flushes, locks on files, birth times or a full disk, or need two file systems.
+on_disk=(cmd/tallyglass ticket internal/store internal/sys/{durable,host} internal/member/{heightdir,signstate}
+	internal/ops/{backup,devnet,export} lab/chaos/volume experiments/layouts/pebblestore)
+
 plain_tests() { # FOLDER FLAG...
-	# These are about the disk, or need two file systems.
-	[[ $1 =~ ^(internal/(store|sys/durable|sys/host)|lab/chaos/volume|ticket)$ ]] || in_memory
+	[[ " ${on_disk[*]} " == *" $1 "* ]] || in_memory
 	go test -C "$1" -count 1 "${@:2}" .
 }
 
 race_tests() { # FOLDER FLAG...
 	local flags=()
 	case $1 in
-	cmd/tallyglass) flags=(-parallel $((cores < 16 ? 2 : 4))) ;; # two dozen instrumented beacons fill every core
+	cmd/tallyglass)
+		in_memory # its chains have no time to wait behind other jobs' flushes
+		flags=(-parallel $((cores < 16 ? 2 : 4))) # two dozen instrumented beacons fill every core
+		;;
 	experiments/*) flags=(-cpu 1) ;;
 	esac
 	plain_tests "$@" -race -short -timeout 20m "${flags[@]}"
@@ -153,8 +159,14 @@ schedules() {
 }
 
 simulate() { # TIMEOUT TEST SEEDS FLAG...
+	local program=$CI_SCRATCH/sim.test
 	in_memory
-	go test -count 1 -timeout "$1" ./lab/sim -v -run "$2" -seeds "$3" -workers 2 "${@:4}" | tee "$TMPDIR/sim-$$"
+	{
+		flock 8
+		[ -e "$program" ] || go test -c -o "$program" ./lab/sim # once, since linking costs as much as a few schedules
+	} 8>>"$program.lock"
+	env -C lab/sim "$program" -test.paniconexit0 -test.timeout "$1" -test.v -test.run "$2" -seeds "$3" -workers 2 "${@:4}" |
+		tee "$TMPDIR/sim-$$"
 	grep -q ' schedules' "$TMPDIR/sim-$$" # a pattern that fits no test would pass too
 }
 

@@ -4,15 +4,21 @@
 # need COMMAND PACKAGE... asks for Debian's packages, unless the command is there. A file's path may stand for it.
 need() { command -v "$1" >/dev/null || [[ $1 == /* && -e $1 ]] || echo "${*:2}"; }
 
-# install FUNCTION... installs, in one go, the packages that these functions ask for.
-install() {
+# missing FUNCTION... prints the packages that these functions ask for.
+missing() { for asks in "$@"; do "$asks"; done | xargs; }
+
+# install FUNCTION... installs them in one go. Jobs that run side by side take turns, and look again when theirs comes.
+install() (
 	local sudo=sudo packages
-	read -ra packages <<<"$(for asks in "$@"; do "$asks"; done | xargs)"
+	[ -n "$(missing "$@")" ] || return 0
+	exec 6<.ci
+	flock 6
+	read -ra packages <<<"$(missing "$@")"
 	[ "${#packages[@]}" -gt 0 ] || return 0
 	[ "$(id -u)" -ne 0 ] || sudo=
-	$sudo flock .ci apt-get update -qq # jobs that run side by side take turns
-	$sudo flock .ci env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${packages[@]}" >/dev/null
-}
+	$sudo apt-get update -qq 6<&-
+	$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${packages[@]}" >/dev/null 6<&-
+)
 
 # npm_ci FOLDER... installs each folder's locked packages, once in a run.
 npm_ci() {

@@ -1,4 +1,4 @@
-// Testjobs deals the Go tests of some folders into jobs of about a minute, for .ci/run.
+// Testjobs deals the Go tests of some folders into jobs of a minute or two, for .ci/run.
 //
 //	go run ./lab/testjobs [-race] FOLDER...
 //
@@ -19,9 +19,13 @@ import (
 	"strings"
 )
 
-const (
-	jobSeconds   = 60
-	helperFolder = "internal/testkit"
+const helperFolder = "internal/testkit"
+
+// These hold the seconds of a job in each queue. Every job links its tests and makes their fixtures again,
+// which is dear under the race detector.
+var (
+	plainSizes = map[string]int{"timed": 60, "untimed": 60}
+	raceSizes  = map[string]int{"timed": 60, "untimed": 120}
 )
 
 // simulations start programs, but their tests keep a clock of their own.
@@ -73,12 +77,12 @@ func describe(helpers graph, folder string, race bool) (lines []string, err erro
 	if err != nil {
 		return nil, err
 	}
-	seconds := cmp.Or(lengths[folder].plain, usualLength)
+	seconds, sizes := cmp.Or(lengths[folder].plain, usualLength), plainSizes
 	if race {
-		seconds = cmp.Or(lengths[folder].race, usualLength)
+		seconds, sizes = cmp.Or(lengths[folder].race, usualLength), raceSizes
 	}
 	queue := func(test string) string { return queueOf(g, folder, test, out) }
-	jobs := deal(tests, seconds, cmp.Or(mostJobs[folder], len(tests)), queue)
+	jobs := deal(tests, seconds, sizes, cmp.Or(mostJobs[folder], len(tests)), queue)
 	ownBubbles := folder == "lab/sim" || strings.HasPrefix(folder, helperFolder) // which their tests' source does not show
 	var named []string
 	for i, j := range jobs {
@@ -114,7 +118,7 @@ func queueOf(g graph, folder, test string, reachesOut bool) string {
 }
 
 // deal divides a package's tests among one job or more. Neighbours in a file tend to cost alike, so they go round like cards.
-func deal(tests []string, seconds, most int, queueOf func(test string) string) (jobs []job) {
+func deal(tests []string, seconds int, sizes map[string]int, most int, queueOf func(test string) string) (jobs []job) {
 	if len(tests) == 0 {
 		return []job{{queue: "timed", seconds: seconds}}
 	}
@@ -126,7 +130,7 @@ func deal(tests []string, seconds, most int, queueOf func(test string) string) (
 	for _, queue := range []string{"untimed", "timed"} {
 		own := byQueue[queue]
 		share := seconds * len(own) / len(tests)
-		hands := make([]job, min(len(own), share/jobSeconds+1, most))
+		hands := make([]job, min(len(own), share/sizes[queue]+1, most))
 		for i, test := range own {
 			hand := &hands[i%len(hands)]
 			*hand = job{queue, share, append(hand.tests, test)}
