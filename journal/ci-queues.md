@@ -2,7 +2,7 @@
 
 `.ci/run` took 47 to 60 minutes on 32 cores, and often failed in tests that a busy machine makes late ([WD1](bugs/WD1-scenario-fails-on-a-slow-machine.md), [WD2](bugs/WD2-race-tests-starve.md)).
 [The first attempt](quick-ci.md) overlapped whole stages. This one deals the work into jobs, and asks of each whether a busy machine can fail it.
-The aim was 30 minutes, and the goal 20. **The whole has not been timed yet. It comes to about 30 minutes by calculation, and 20 is out of reach.**
+The aim was 30 minutes, and the goal 20. **The whole has not been timed yet. It comes to 30 to 33 minutes by calculation, and 20 is out of reach.**
 
 ## Before and after
 
@@ -49,4 +49,35 @@ We played 54 runs on 28 cores, beside `offices` and `control`. All passed in thr
 ## The README's command
 
 `go test ./...` needs 3,750 core-seconds, or over half an hour on two cores. To fit five minutes, nine tenths of that would have to skip itself, and a contributor who tests one package would silently get a part of it.
-So the README names packages: the libraries but for `client`, the cryptography, the formats and agreement. That took 218 s on two cores, with the host taking 22% (measured once). `go test ./...` still runs everything.
+So the README names packages: the libraries but for `client`, the cryptography, the formats and agreement. That took 218 s on two cores, with its files in memory and the host taking 22% (measured once). `go test ./...` still runs everything.
+
+## The review
+
+A reviewer who had not written the change counted what each script plays. The last column has the other changes of that day merged in.
+
+| | e9cccf82 | after | with the other changes |
+| --- | --- | --- | --- |
+| Go tests, each plain and under the race detector | 2,017 | 2,036 | 2,092, each in exactly one job of either kind |
+| schedules on 32 cores | 4,194 | 4,194, and 40 of `TestGuard` | the same |
+| schedules on 2 cores | 339 | 339, and 10 of `TestGuard` | the same |
+| planted flaws, each with seeds 1 to 5,000 | 46 | 46 | 49 |
+| fuzzers, by the same formula for their time | 52 | 52 | 53 |
+| scenarios, with the same arguments and warm-ups | 122 | 122 | 122 |
+
+The linters are the same. **Each kind of failure was planted, and failed the run:** a test, a panic, a `TestMain`, an example, a seed of a fuzzer, a race, `os.Exit(0)`,
+a test that does not compile, a new package, a killed test, job or worker, a list of jobs that breaks off or is empty, a misspelt queue, and a pattern that fits no schedule.
+A second reading of the tests' source, with the bubbles cut out, flagged over 200 untimed tests. Those that were then read had no real deadline, but not all were read.
+
+The review changed these things:
+
+- **More tests keep the disk:** the program's own, which cuts commands short and makes ticket offices, and the packages that lock files. So does the README's command, since its users have one.
+- **Installers no longer queue up.** On a new machine each early job would have run `apt-get update` in its turn. And `lint` could have met a tool that was unpacked but not yet set up.
+- **The simulation is linked once,** and not in each of 181 jobs. A `go test` that runs nothing took 2.8 core-seconds (measured), so this saves about 500 (calculated).
+- **Untimed race jobs are twice as long,** which leaves 182 race jobs of 232. Each links for 3.7 core-seconds, and makes its fixtures again: 3 in `store`, and up to 18 in `client` (measured). That saves 300 to 500 (calculated).
+
+**The sum above is too low, by 2 minutes or so.** Its 23,000 for the queues hardly covers `test`, `race` and `sim`. But `model` used 1,950 core-seconds, `release` 517 and `js` 266 (measured on a crowded machine).
+No large waste was found. Under the race detector, `store` spends its time in the product's own reads after each power cut, and `lab/bias` plays real cryptography.
+Leaving the arithmetic uninstrumented would save most, but would hide races on shared points, so we did not.
+
+Three conditions changed and stay so. Go's limits on a test program's time now hold for each job; they catch hangs, and no promise rests on them.
+Race jobs without a fake clock have all threads, which lets more races show. And CI no longer runs the literal `go test ./...`, so it does not show that each package fits Go's ten minutes in one process.
