@@ -76,7 +76,7 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 		"requests a second to --http; every 8 KiB of an answer counts as one more")
 	// Metrics feed the alerts and the dashboard, a gain that has no figure. They are off because anybody who reaches the
 	// address can spend CPU on profiles. Turn them on in production, at a private address. See journal/running-it.md.
-	flags.StringVar(&f.Metrics, "metrics", "", "the `ADDRESS` of /metrics and /debug/pprof/; keep it private")
+	flags.StringVar(&f.Metrics, "metrics", "", "the `ADDRESS` of /metrics and /debug/; keep it private")
 	// A status of its own lets a supervisor start a member again after every other end, such as a stray SIGTERM. That
 	// gain has no figure. It is off because a supervisor that restarts on failure would then restart a leaver for ever.
 	// Turn it on where the supervisor knows the status, as the shipped unit does. See journal/who-may-end-a-server.md.

@@ -133,14 +133,15 @@ func (o *operator) checkMetrics() {
 		queries = append(queries, chaintest.Must(os.ReadFile("../../deploy/"+file))...)
 	}
 	var pages []string
-	until(o.ctx, o.T, "a clock's error", func() bool {
+	until(o.ctx, o.T, "a clock's error and the delays of shares", func() bool {
 		pages = []string{fetchFrom(o.ctx, o.Members[0].MetricsURL), fetchFrom(o.ctx, o.Mirrors[0].MetricsURL)}
-		return strings.Contains(pages[0], "tallyglass_clock_error_seconds") && pages[1] != ""
+		return strings.Contains(pages[0], "tallyglass_clock_error_seconds") &&
+			strings.Contains(pages[0], "tallyglass_member_share_delay_seconds") && pages[1] != ""
 	})
 	served := strings.Join(pages, "")
 	o.shown.WriteString(served)
 	for _, name := range regexp.MustCompile(`\b(tallyglass|process|go)_\w+`).FindAllString(string(queries), -1) {
-		if !strings.Contains(served, "# TYPE "+name+" ") {
+		if !strings.Contains(served, "\n"+name+" ") && !strings.Contains(served, "\n"+name+"{") {
 			o.Errorf("%s is queried, and not served", name)
 		}
 	}

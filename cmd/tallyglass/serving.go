@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,7 +39,7 @@ func (f *servingFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.http, "http", "127.0.0.1:8080", "the `HOST:PORT` for readers")
 	// As at a member, metrics feed the alerts, a gain that has no figure, and are off because profiles cost CPU. Turn
 	// them on in production, at a private address. See journal/running-it.md.
-	flags.StringVar(&f.metrics, "metrics", "", "the `HOST:PORT` of /metrics and /debug/pprof/; keep it private")
+	flags.StringVar(&f.metrics, "metrics", "", "the `HOST:PORT` of /metrics and /debug/; keep it private")
 	// TLS lets pages on HTTPS read the mirror, and keeps those on the path from changing its own page. That gain has no
 	// figure. It is off because it needs a certificate, and a proxy in front may do it. Turn it on if readers connect
 	// directly. See journal/admission.md for what handshakes cost.
@@ -134,8 +135,8 @@ func (f *servingFlags) serve(ctx context.Context, c mirror.Config, registry *pro
 		if err != nil {
 			return fmt.Errorf("%w; choose another --metrics", err)
 		}
-		c.Registry = registry
-		group.Go(func() error { return api.ServeMetrics(ctx, l, registry) })
+		c.Registry, c.Debug = registry, http.NewServeMux()
+		group.Go(func() error { return api.ServeMetrics(ctx, l, registry, c.Debug) })
 	}
 	group.Go(func() error { return mirror.Run(ctx, c) })
 	return group.Wait()

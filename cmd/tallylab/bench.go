@@ -26,6 +26,7 @@ Members have no other readers, unless --watch-members gives each of them one.
 Afterwards every member must hold every round. A delivery that never comes counts
 as infinite, which is null in JSON. Every answer is verified, and compared byte for
 byte with the others. CPU, memory and disk come from /proc, so this needs Linux.
+The report ends with where the time went, by the notes that each server takes.
 The exit status is 1 if a delivery was missed, an answer was wrong or a read was lost.
 
 With --hosts, the run is only laid out. Copy the folder to each host, and start

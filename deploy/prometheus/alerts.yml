@@ -66,6 +66,27 @@ groups:
         annotations:
           summary: "Rounds reach {{ $labels.instance }} {{ $value | humanizeDuration }} late"
 
+      # The gauge above shows only the newest round at each scrape. A process that is just back is late while it links up.
+      - alert: TallyglassLateRounds
+        expr: >
+          sum without (phase) (increase(tallyglass_late_rounds_total[10m])) >= 3
+          unless time() - process_start_time_seconds < 11 * 60
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ printf "%.0f" $value }} rounds in 10 minutes were over a second late at {{ $labels.instance }}'
+
+      # Against the median member, since a wrong clock here would shift them all.
+      - alert: TallyglassMemberSlow
+        expr: >
+          rate(tallyglass_member_share_delay_seconds_sum[5m]) / rate(tallyglass_member_share_delay_seconds_count[5m])
+          - ignoring (member) group_left quantile without (member) (0.5,
+          rate(tallyglass_member_share_delay_seconds_sum[5m]) / (rate(tallyglass_member_share_delay_seconds_count[5m]) > 0))
+          > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The shares of {{ $labels.member }} reach {{ $labels.instance }} {{ $value | humanizeDuration }} after most"
+
       - alert: TallyglassSealedBufferLow
         # In a halt no sealed round is used up, and the halt has an alert of its own. A chain for draws keeps none ahead.
         expr: >

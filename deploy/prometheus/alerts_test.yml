@@ -100,6 +100,41 @@ tests:
         exp_alerts:
           - {exp_labels: {instance: bad, severity: ticket}, exp_annotations: {summary: Rounds reach bad 2s late}}
 
+  - name: three late rounds between scrapes, but not one, nor those after a start
+    interval: 10s
+    input_series:
+      - {series: 'tallyglass_late_rounds_total{instance="bad",phase="arrived"}', values: 0x70 1 2x30}
+      - {series: 'tallyglass_late_rounds_total{instance="bad",phase="stored"}', values: 0x72 1x29}
+      - {series: 'tallyglass_lag_seconds{instance="bad"}', values: 0.008x100}
+      - {series: 'process_start_time_seconds{instance="bad"}', values: 0x100}
+      - {series: 'tallyglass_late_rounds_total{instance="once",phase="arrived"}', values: 0x70 1x30}
+      - {series: 'tallyglass_late_rounds_total{instance="new",phase="arrived"}', values: 0x70 5x30}
+      - {series: 'process_start_time_seconds{instance="new"}', values: 0x69 700x31}
+    alert_rule_test:
+      - alertname: TallyglassLateRounds
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: ticket}
+            exp_annotations: {summary: 3 rounds in 10 minutes were over a second late at bad}
+
+  - name: one member is slow, but not all by a wrong clock, and a dead one hides nothing
+    interval: 10s
+    input_series:
+      - {series: 'tallyglass_member_share_delay_seconds_sum{instance="a",member="bad"}', values: 0+10x100}
+      - {series: 'tallyglass_member_share_delay_seconds_count{instance="a",member="bad"}', values: 0+5x100}
+      - {series: 'tallyglass_member_share_delay_seconds_sum{instance="a",member="x"}', values: 0+5x100}
+      - {series: 'tallyglass_member_share_delay_seconds_count{instance="a",member="x"}', values: 0+5x100}
+      - {series: 'tallyglass_member_share_delay_seconds_sum{instance="a",member="y"}', values: 0+5x100}
+      - {series: 'tallyglass_member_share_delay_seconds_count{instance="a",member="y"}', values: 0+5x100}
+      - {series: 'tallyglass_member_share_delay_seconds_sum{instance="a",member="dead"}', values: 0x100}
+      - {series: 'tallyglass_member_share_delay_seconds_count{instance="a",member="dead"}', values: 0x100}
+    alert_rule_test:
+      - alertname: TallyglassMemberSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: a, member: bad, severity: ticket}
+            exp_annotations: {summary: The shares of bad reach a 1s after most}
+
   - name: the sealed buffer drains, but not its usual sawtooth
     interval: 10s
     input_series:

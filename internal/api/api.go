@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/httpd"
+	"tallyglass.example/tallyglass/internal/phases"
 	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -109,6 +110,7 @@ type Config struct {
 
 	Log      *slog.Logger
 	Registry prometheus.Registerer
+	Notes    *phases.Notes
 	Now      func() time.Time
 }
 

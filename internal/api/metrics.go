@@ -11,10 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-// ServeMetrics serves /metrics and /debug/pprof/ until ctx ends, and then
+// ServeMetrics adds /metrics and /debug/pprof/ to mux, and serves that until ctx ends. It then
 // returns nil. Profiles cost CPU, so only the operator may reach l.
-func ServeMetrics(ctx context.Context, l net.Listener, r *prometheus.Registry) error {
-	mux := http.NewServeMux()
+func ServeMetrics(ctx context.Context, l net.Listener, r *prometheus.Registry, mux *http.ServeMux) error {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(r, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

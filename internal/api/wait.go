@@ -48,9 +48,11 @@ func (s *server) renderBroadcast(number uint64) ([][]byte, error) {
 func (s *server) broadcastRounds(ctx context.Context) {
 	for {
 		head := s.Store.Head()
+		s.Notes.Stored(head.Round)
 		s.noteArrival(head.Round)
 		s.broadcaster.Announce(s.Chain.Newest().Number)
-		s.broadcaster.Advance(head.Round+1, s.renderBroadcast)
+		readers := s.broadcaster.Advance(head.Round+1, s.renderBroadcast)
+		s.Notes.Served(head.Round, readers)
 		select {
 		case <-head.Changed:
 		case <-ctx.Done():

@@ -53,9 +53,9 @@ type wave struct {
 	workers int
 }
 
-// Advance delivers every item before next, and returns once rank 0 has them.
+// Advance delivers every item before next, and returns once rank 0 has them, with the number of those waiters.
 // render gives an item's bytes in each form. Calls must not overlap.
-func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][]byte, err error)) {
+func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][]byte, err error)) (served int) {
 	defer b.endAdvance()
 	began := clock()
 	var firsts, ranks, roles []*wave
@@ -69,7 +69,7 @@ func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][
 		case v.rank > 0:
 			ranks = append(ranks, v)
 		default:
-			firsts = append(firsts, v)
+			firsts, served = append(firsts, v), served+len(v.conns)
 		}
 	}
 	if firsts != nil {
@@ -81,6 +81,7 @@ func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][
 	if roles != nil {
 		go b.sendRoles(roles, clock())
 	}
+	return served
 }
 
 func (b *Broadcaster) endAdvance() {

@@ -49,7 +49,7 @@ func forEach(count, workers int, serve func(w *socket.Worker, i int)) <-chan str
 			return i < count
 		})
 	}
-	for range max(1, min(workers, count/batch)) {
+	for range Workers(count, workers) {
 		go work()
 	}
 	look := time.NewTicker(patience)
@@ -68,3 +68,6 @@ func forEach(count, workers int, serve func(w *socket.Worker, i int)) <-chan str
 		before = now
 	}
 }
+
+// Workers returns how many, of the most that are allowed, begin to serve so many connections.
+func Workers(count, most int) int { return max(1, min(most, count/batch)) }

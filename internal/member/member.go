@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/upgrade"
 	"tallyglass.example/tallyglass/internal/offpeak"
+	"tallyglass.example/tallyglass/internal/phases"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/background"
@@ -155,10 +157,11 @@ func (m *member) run(ctx context.Context, p process) error {
 		defer stop()
 		return m.Services.Run(ctx)
 	})
+	g.Go(func() error { m.notes.Run(ctx); return nil })
 	g.Go(func() error {
 		return api.Serve(ctx, api.Config{
 			Chain: m.Chain, Store: m.store, Pool: m.pool, Listener: public, Log: m.Log, Registry: registry,
-			Now: m.Now, CaughtUp: m.reveal.CaughtUp, OnReader: m.NoteReader,
+			Now: m.Now, CaughtUp: m.reveal.CaughtUp, OnReader: m.NoteReader, Notes: m.notes,
 			Limits: cmp.Or(m.Limits, api.MemberLimits()), Reserved: listeners[3],
 			Status: m.monitor.JSON, Evidence: m.evidence.File,
 			Decided:     func() uint64 { return min(m.counts.Decided.Load(), m.store.Head().Certified) },
@@ -169,7 +172,9 @@ func (m *member) run(ctx context.Context, p process) error {
 		g.Go(func() error { m.addresses.Run(ctx); return nil })
 	}
 	if private != nil {
-		g.Go(func() error { return api.ServeMetrics(ctx, private, registry) })
+		debug := http.NewServeMux()
+		debug.Handle("GET "+phases.Path, m.notes)
+		g.Go(func() error { return api.ServeMetrics(ctx, private, registry, debug) })
 	}
 	if err := g.Wait(); !errors.Is(err, ctx.Err()) { // which a hearing of lineages gives if it is cut short
 		return err

@@ -12,6 +12,7 @@ import (
 func (m *member) metrics() *prometheus.Registry {
 	r := host.Registry("member", map[string]string{"data": m.Dir, "keys": filepath.Dir(m.Record)})
 	r.MustRegister(m.store, m.monitor)
+	r.MustRegister(m.notes.Collectors()...)
 	gauge := func(name, help string, value func() float64) {
 		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tallyglass", Name: name, Help: help}, value))
 	}
@@ -57,4 +58,16 @@ func (m *member) metrics() *prometheus.Registry {
 		return got
 	})
 	return r
+}
+
+// othersOf names the other members that open a round, by peer.
+func (s *Services) othersOf(round uint64) map[int]string {
+	others := map[int]string{}
+	if seat := s.roster.SeatIn(s.Chain.CommitteeOfRound(round)); seat != nil {
+		for i, member := range seat.Members {
+			others[seat.Peer(i)] = member.Name
+		}
+		delete(others, seat.Peer(seat.Self))
+	}
+	return others
 }

@@ -33,6 +33,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/reveal"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/member/upgrade"
+	"tallyglass.example/tallyglass/internal/phases"
 	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -76,6 +77,7 @@ type Services struct {
 	fetcher   *fetch.Fetcher
 	history   *historyPeers
 	monitor   *monitor.Monitor
+	notes     *phases.Notes
 	evidence  *evidence.Store
 	addresses *addresses.Service // nil without a book
 	upgrades  *upgrade.Tracker
@@ -199,10 +201,11 @@ func (s *Services) build() (err error) {
 	if err := s.updateAgreement(head); err != nil {
 		return err
 	}
+	s.notes = phases.New(phases.Config{Chain: s.Chain, Newest: head.Round, Now: s.Now, Log: s.Log, Others: s.othersOf})
 	caught := func(peer int) { s.monitor.NoteWrongShare(peer) }
 	s.reveal = reveal.New(reveal.Config{
 		Chain: s.Chain, Roster: s.roster, Store: s.store, Net: s.out, Now: s.Now, Seed: s.Seed, OnWrongShare: caught,
-		OnShareHeardOf: func(peer int, round uint64) { s.monitor.NoteShare(peer, round) },
+		OnShareHeardOf: func(peer int, round uint64) { s.monitor.NoteShare(peer, round) }, Notes: s.notes,
 	})
 	s.history = &historyPeers{services: s, questions: inbox.New(account.Rest), others: inbox.New(account.Rest)}
 	s.fetcher = fetch.New(fetch.Config{

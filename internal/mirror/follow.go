@@ -221,9 +221,11 @@ func (m *mirror) putOpenings(ctx context.Context, u *source, from uint64, openin
 		records[i] = openings[i][:]
 	}
 	return m.once(from, records, func() error {
+		arrived := m.notes.Moment()
 		if err := m.checkOpenings(ctx, from, openings); err != nil {
 			return err
 		}
+		m.notes.Checked(from, from+uint64(len(openings))-1, arrived, u.URL)
 		m.openingsMu.Lock()
 		defer m.openingsMu.Unlock()
 		if from, openings := after(m.store.Head().Round, from, openings); len(openings) > 0 {

@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/netip"
 	"path/filepath"
 	"runtime"
@@ -36,6 +37,7 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/offpeak"
+	"tallyglass.example/tallyglass/internal/phases"
 	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -67,6 +69,7 @@ type Config struct {
 	TLS        *tls.Config
 	Log        *slog.Logger
 	Registry   prometheus.Registerer
+	Debug      *http.ServeMux // of the operator's port, which gets the notes of rounds
 	Now        func() time.Time
 }
 
@@ -76,6 +79,7 @@ type mirror struct {
 	pool    *pool.Pool
 	fetcher *fetch.Fetcher
 	metrics *metrics
+	notes   *phases.Notes
 	choice  *choice
 	report  keptReport
 	past    *past // only a relay has one
@@ -120,8 +124,12 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	c.Log.Info("mirror started", "chain", c.Hash, "version", version.String())
 	m.pool = pool.New(c.Chain, m.store, c.Organisers)
+	m.notes = phases.New(phases.Config{Chain: c.Chain, Newest: m.store.Head().Round, Now: c.Now, Log: c.Log})
 	if c.Registry != nil {
-		c.Registry.MustRegister(m.store)
+		c.Registry.MustRegister(append(m.notes.Collectors(), m.store)...)
+	}
+	if c.Debug != nil {
+		c.Debug.Handle("GET "+phases.Path, m.notes)
 	}
 	if c.retired() {
 		err = m.serveRetired(ctx)
@@ -258,6 +266,7 @@ func (m *mirror) run(stop context.Context) error {
 		group.Go(func() error { m.handOnClaims(ctx, u, ordered, seed); return nil })
 	}
 	group.Go(func() error { return m.prepareChecks(ctx) })
+	group.Go(func() error { m.notes.Run(ctx); return nil })
 	group.Go(func() error { offpeak.CollectGarbage(ctx, m.Chain.Params, m.Now); return nil })
 	group.Go(func() error { offpeak.ReturnMemory(ctx, m.Chain.Params, m.Now); return nil })
 	group.Go(func() error { return m.fetcher.Run(ctx) })
@@ -273,7 +282,7 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 		LineageUnsure: m.retired() && !m.store.HasTip(), // a store shows its tip only if it has the whole lineage
 		TakesClaims:   func() bool { return !m.retired() },
 		OnReader:      func() {}, Evidence: func(string) []byte { return nil }, // only members have a use for these
-		Log: m.Log, Registry: m.Registry, Now: m.Now,
+		Log: m.Log, Registry: m.Registry, Notes: m.notes, Now: m.Now,
 		Page: api.Page{HTML: web.Page, Policy: web.Policy()},
 	}
 	if m.isRelay() {

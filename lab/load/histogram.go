@@ -72,6 +72,7 @@ func (h *Histogram) quantile(q float64) Millis {
 type Times struct {
 	Min  Millis `json:"min"`
 	P50  Millis `json:"p50"`
+	P90  Millis `json:"p90"`
 	P99  Millis `json:"p99"`
 	P999 Millis `json:"p99.9"`
 	Max  Millis `json:"max"`
@@ -79,7 +80,7 @@ type Times struct {
 
 // Times sums the histogram up.
 func (h *Histogram) Times() Times {
-	return Times{h.quantile(0), h.quantile(0.5), h.quantile(0.99), h.quantile(0.999), h.quantile(1)}
+	return Times{h.quantile(0), h.quantile(0.5), h.quantile(0.9), h.quantile(0.99), h.quantile(0.999), h.quantile(1)}
 }
 
 func (t Times) String() string {

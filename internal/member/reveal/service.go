@@ -10,12 +10,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/offpeak"
+	"tallyglass.example/tallyglass/internal/phases"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -43,6 +45,7 @@ type Config struct {
 	OnWrongShare func(peer int)
 	// OnShareHeardOf is told of each share that this member did not ask for, and that an opener says it got.
 	OnShareHeardOf func(peer int, round uint64)
+	Notes          *phases.Notes // optional
 }
 
 // A Service runs a Machine. Preparing epochs, writing rounds, answering from history
@@ -90,6 +93,7 @@ func (s *Service) Deliver(ctx context.Context, from int, m wire.Message, size in
 	case *wire.WantRounds:
 		s.requests.Offer(ctx, from, m, size) // a slow disk must not hold up the shares behind it
 	case *wire.RevealedShares:
+		s.Notes.Shares(from, m.First, min(len(m.Points)/curve.WideG1Size, Pipeline))
 		s.lost.receive(from, m)
 	}
 	s.messages.Put(ctx, from, m, size)
@@ -193,6 +197,7 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 	}
 	timer, newest := time.NewTimer(0), seat.Committee
 	var asking delay.Pacer
+	var noted progress
 	for m.Next() <= schedule.LastRound(seat.Committee) {
 		epoch, room := m.Wants()
 		if room && (p.result == nil || p.number != epoch) {
@@ -210,6 +215,7 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 		case <-s.reader:
 			m.NoteReader()
 		case ticket := <-s.messages.C:
+			noted.inputAt = s.Now()
 			_ = s.messages.Drain(ticket, receive) // receive never fails
 		case e := <-p.result:
 			if e != nil && s.Chain.CommitteeAt(p.number).Number == seat.Number {
@@ -225,7 +231,7 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 			m.PaceFor(schedule.OfCommittee(c))
 		}
 		s.tellOfStore(m, schedule.LastRound(seat.Committee))
-		opened, wake := m.Advance(s.Now())
+		opened, wake := s.advance(m, &noted)
 		s.publish(ctx, m, opened)
 		now := s.Now()
 		// Nobody speaks unasked before a round is due. But it may only seem so early, to an old disk and a slow clock.

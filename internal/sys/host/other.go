@@ -5,6 +5,7 @@ package host
 import (
 	"errors"
 	"math"
+	"time"
 )
 
 // Disk is not known on this system.
@@ -21,3 +22,6 @@ func MayUse(string, bool) error { return nil }
 
 // AsOwnerOf just does the work on this system.
 func AsOwnerOf(_ string, work func() error) error { return work() }
+
+// CPUTime is not known on this system.
+func CPUTime() time.Duration { return 0 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -58,4 +59,11 @@ func AsOwnerOf(dir string, work func() error) (err error) {
 		return err
 	}
 	return work()
+}
+
+// CPUTime returns how much of it this process has used, in all its threads.
+func CPUTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // every process has this clock
+	return time.Duration(used.Nano())
 }

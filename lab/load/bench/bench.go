@@ -77,6 +77,7 @@ type bench struct {
 	values      sync.Map // each round's randomness, as the Go clients had it
 	sightings   []sighting
 	steps       []*step
+	servers     []*server // with their notes
 
 	lives sync.Mutex // held to stop, start or meter mirrors
 	spent Mirrors    // by those that were stopped
@@ -221,7 +222,7 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	// The meters are read between rounds, when the members have least to do.
 	begin := b.chain.Due(b.first).Add(-b.chain.Period() / 2)
 	end := b.chain.Due(b.last).Add(b.chain.Period() / 2)
-	result := b.newResult()
+	result, finishNotes := b.newResult(), b.collectNotes(reading)
 	var loadErr, nodeErr, faultErr error
 	if b.loaded() {
 		readers.Go(func() { loadErr = b.applyLoad(ctx, result, begin, end) })
@@ -260,6 +261,7 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	defer overdue.Stop()
 	readers.Wait()
 	b.readBack(ctx)
+	finishNotes(ctx)
 	return result, cmp.Or(ctx.Err(), loadErr, nodeErr, faultErr)
 }
 

@@ -32,6 +32,7 @@ type record struct {
 	Up, Watched []string // of those
 	Clients     []string
 	History     *history.History
+	Servers     []*server
 }
 
 // hosts returns the host of each member, and then of each mirror.
@@ -96,7 +97,7 @@ func RunHost(ctx context.Context, here Config) error {
 	return rig.WriteJSON(filepath.Join(c.Dir, "record-"+c.Host+".json"), record{
 		Host: c.Host, Hosts: slices.Compact(slices.Sorted(slices.Values(c.Hosts))), First: b.first, Last: b.last,
 		Result: result, Running: len(running), Up: names(b.up), Watched: names(b.watched), Clients: b.clients,
-		History: b.history,
+		History: b.history, Servers: b.servers,
 	})
 }
 

@@ -44,7 +44,8 @@ func Merge(paths []string) (*Merged, error) {
 	merged := &Merged{Result: addMeters(records)}
 	for _, r := range records {
 		whole.Up, whole.Watched = append(whole.Up, r.Up...), append(whole.Watched, r.Watched...)
-		whole.Clients = append(whole.Clients, r.Clients...)
+		whole.Clients, whole.Servers = append(whole.Clients, r.Clients...), append(whole.Servers, r.Servers...)
+		r.Servers = nil // a round's way crosses hosts, so only the whole has a table
 		whole.History.Reads = append(whole.History.Reads, r.History.Reads...)
 		maps.Copy(whole.History.Bodies, r.History.Bodies)
 		r.addDeliveries(chain, r.Result, new(check.Report))
@@ -84,7 +85,7 @@ func readRecords(paths []string) ([]record, error) {
 }
 
 func (r record) addDeliveries(chain *spec.Chain, result *Result, report *check.Report) {
-	b := &bench{chain: chain, history: r.History, first: r.First, last: r.Last, clients: r.Clients}
+	b := &bench{chain: chain, history: r.History, first: r.First, last: r.Last, clients: r.Clients, servers: r.Servers}
 	for _, name := range r.Up {
 		b.up = append(b.up, &devnet.Process{Name: name})
 	}

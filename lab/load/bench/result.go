@@ -59,6 +59,7 @@ type Result struct {
 	Faults      []Outcome         `json:"faults,omitempty"`
 	DrawFlood   *organisers.Flood `json:"draw_flood,omitempty"`
 	MirrorsUsed *Mirrors          `json:"mirrors_used,omitempty"`
+	Tables      []Table           `json:"where_the_time_went,omitempty"`
 
 	Answers int             `json:"answers_checked"`
 	Broken  []check.Verdict `json:"broken_promises"` // if any, the figures count for nothing
@@ -137,8 +138,8 @@ func (b *bench) addDeliveries(r *Result, report *check.Report) {
 			delivered[s.delivery] = s.at
 		}
 	}
-	slowest := map[uint64]Millis{}
-	lagOf := func(readers []string) Lag {
+	slowest, atClients := map[uint64]Millis{}, map[uint64][]Millis{}
+	lagOf := func(readers []string, areClients bool) Lag {
 		var lags []Millis
 		for _, reader := range readers {
 			for round := b.first; round <= b.last; round++ {
@@ -148,6 +149,9 @@ func (b *bench) addDeliveries(r *Result, report *check.Report) {
 				}
 				lags, r.LongestGap = append(lags, lag), max(r.LongestGap, gap)
 				slowest[round] = max(slowest[round], lag)
+				if areClients {
+					atClients[round] = append(atClients[round], lag)
+				}
 			}
 		}
 		return summarise(lags)
@@ -159,8 +163,8 @@ func (b *bench) addDeliveries(r *Result, report *check.Report) {
 			}
 		}
 	}
-	r.MemberLag, r.ClientLag, r.TypeScriptLag = lagOf(names(b.watched)), lagOf(b.clients), lagOf(inNode)
-	r.Slowest = nil
+	r.MemberLag, r.ClientLag, r.TypeScriptLag = lagOf(names(b.watched), false), lagOf(b.clients, true), lagOf(inNode, true)
+	r.Slowest, r.Tables = nil, b.tables(r, atClients)
 	for round := b.first; round <= b.last; round++ {
 		r.Slowest = append(r.Slowest, slowest[round])
 	}
@@ -214,9 +218,8 @@ func summarise(lags []Millis) Lag {
 		return Lag{P50: never, P99: never, Max: never}
 	}
 	slices.Sort(lags)
-	rank := func(percent int) Millis { return lags[(len(lags)*percent+99)/100-1] }
 	arrived, _ := slices.BinarySearch(lags, never)
-	return Lag{rank(50), rank(99), rank(100), len(lags), len(lags) - arrived}
+	return Lag{percentile(lags, 50), percentile(lags, 99), percentile(lags, 100), len(lags), len(lags) - arrived}
 }
 
 // Print writes the result as a table.
@@ -283,5 +286,8 @@ func (r *Result) Print(w io.Writer) {
 	if len(r.Faults) > 0 {
 		fmt.Fprintln(w)
 		printOutcomes(w, r.Faults)
+	}
+	for _, t := range r.Tables {
+		t.print(w, len(r.Faults) > 0)
 	}
 }

@@ -1,0 +1,205 @@
+package phases
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"tallyglass.example/tallyglass/internal/offpeak"
+	"tallyglass.example/tallyglass/internal/sys/delay"
+)
+
+const (
+	// late is the lag beyond which a round is logged and counted. A quiet member is well within it.
+	late = time.Second
+	// patience is how many beats after a round was served its shares still count. Beats stop while the process does.
+	patience = 5
+	// leastStall is how late a beat must come to show that the process stood still.
+	leastStall = 200 * time.Millisecond
+
+	// So many late rounds are logged at once, and after that one in each interval.
+	logBurst    = 10
+	logInterval = time.Minute
+)
+
+// Run counts each round, and logs it if it was late, until ctx ends.
+func (n *Notes) Run(ctx context.Context) {
+	n.lines = rate.NewLimiter(rate.Every(logInterval), logBurst)
+	var served [patience]uint64 // the newest round at each of the last beats
+	for beat := 0; n.awaitBeat(ctx); beat++ {
+		for _, e := range n.settle(served[beat%patience]) {
+			// A server that catches up is not to blame for the time in which it did not run.
+			if n.Chain.Due(e.round).After(n.startedAt()) {
+				n.judge(&e)
+			}
+		}
+		served[beat%patience] = n.newestServed()
+	}
+}
+
+// awaitBeat is false if ctx ends. If it wakes late, the rounds that were due meanwhile are not to be laid to others.
+func (n *Notes) awaitBeat(ctx context.Context) bool {
+	wait := offpeak.UntilBeat(n.Chain.Params, n.Now(), offpeak.Beat)
+	beat := n.Now().Add(wait)
+	if !delay.Sleep(ctx, wait) {
+		return false
+	}
+	if now := n.Now(); now.Sub(beat) > leastStall {
+		n.update(0, min(n.Chain.RoundAt(now), n.newestServed()+sharesAhead), func(e *entry) {
+			if !e.has(Served) || e.reached[Served].At.After(beat) {
+				e.stall = max(e.stall, now.Sub(beat))
+			}
+		})
+	}
+	return true
+}
+
+// settle closes the notes up to a round, and returns those that were open.
+func (n *Notes) settle(last uint64) (closed []entry) {
+	n.update(0, last, func(e *entry) {
+		if e.has(Served) {
+			closed = append(closed, *e)
+		}
+		e.shares, n.settled = nil, e.round
+	})
+	return closed
+}
+
+func (n *Notes) judge(e *entry) {
+	var slowest Phase
+	var before, longest time.Duration
+	for phase := range count {
+		if !e.has(phase) {
+			continue
+		}
+		lag := max(before, n.lag(e, phase))
+		n.lags.WithLabelValues(phase.String()).Observe(lag.Seconds())
+		if lag-before > longest {
+			slowest, longest = phase, lag-before
+		}
+		before = lag
+	}
+	// A quiet member is sent no shares, and one that was itself late cannot tell when they came.
+	if e.active && n.lag(e, Released) <= late && e.stall == 0 {
+		n.countShares(e)
+	}
+	if before > late {
+		n.lateRounds.WithLabelValues(slowest.String()).Inc()
+		n.logLate(e, slowest, longest)
+	}
+	n.lastServed = e.reached[Served].At
+}
+
+func (e *entry) shareOf(peer int) (delay time.Duration, came bool) {
+	if peer < len(e.shares) {
+		delay = e.shares[peer]
+	}
+	return delay, delay > 0
+}
+
+func (n *Notes) countShares(e *entry) {
+	others := n.Others(e.round)
+	if !maps.Equal(others, n.counted) { // or those who have left would stay for good
+		n.counted = others
+		n.shareDelays.Reset()
+		n.sharesMissed.Reset()
+	}
+	for peer, name := range others {
+		delays, missed := n.shareDelays.WithLabelValues(name), n.sharesMissed.WithLabelValues(name)
+		if delay, came := e.shareOf(peer); came {
+			delays.Observe(delay.Seconds())
+		} else {
+			missed.Inc()
+		}
+	}
+}
+
+// logged is what Run remembers of its log.
+type logged struct {
+	lines      *rate.Limiter
+	unlogged   int       // late rounds since the last line
+	lastServed time.Time // of the round before
+}
+
+func (n *Notes) logLate(e *entry, slowest Phase, took time.Duration) {
+	// A backlog is late for the reason that its first round was. It must leave lines for the next trouble.
+	inBacklog := n.Chain.Due(e.round).Before(n.lastServed)
+	if (inBacklog && n.lines.Tokens() < logBurst) || !n.lines.Allow() {
+		n.unlogged++
+		return
+	}
+	line := []any{
+		"round", e.round, "lag_ms", n.lag(e, Served).Milliseconds(),
+		"phase", slowest.String(), "phase_ms", took.Milliseconds(),
+	}
+	switch {
+	case e.stall > took/4:
+		line = append(line, "stood_still_ms", e.stall.Milliseconds())
+	case slowest == Served:
+		line = append(line, "readers", e.readers)
+	case slowest == Arrived && e.from != "":
+		line = append(line, "last", []string{e.from})
+	case slowest == Arrived && n.Others != nil:
+		last, missing := n.awaited(e)
+		line = append(line, "last", last, "missing", missing)
+	}
+	if n.unlogged > 0 {
+		line = append(line, "unlogged", n.unlogged)
+	}
+	n.unlogged = 0
+	n.Log.Warn("a round was late", line...)
+}
+
+// awaited names the members whose shares came in the last tenth of the wait or after it, and those whose did not come.
+func (n *Notes) awaited(e *entry) (last, missing []string) {
+	last, missing = []string{}, []string{}
+	for peer, name := range n.Others(e.round) {
+		if delay, came := e.shareOf(peer); !came {
+			missing = append(missing, name)
+		} else if delay > n.lag(e, Arrived)/10*9 {
+			last = append(last, name)
+		}
+	}
+	slices.Sort(last)
+	slices.Sort(missing)
+	return last, missing
+}
+
+type metrics struct {
+	lags, shareDelays        *prometheus.HistogramVec
+	lateRounds, sharesMissed *prometheus.CounterVec
+	counted                  map[int]string // the members that those two name
+}
+
+func newMetrics() metrics {
+	m := metrics{
+		lags: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tallyglass_round_lag_seconds", Help: "From a round's due time until it reached a phase.",
+			Buckets: []float64{0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1, 2, 5, 10, 60, 600},
+		}, []string{"phase"}),
+		lateRounds: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "tallyglass_late_rounds_total", Help: "Rounds served over 1 s late, by the phase that took longest.",
+		}, []string{"phase"}),
+		shareDelays: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tallyglass_member_share_delay_seconds", Help: "From a round's due time until a member's share came.",
+			Buckets: []float64{0.25, 1}, // few, since each is a series for every member
+		}, []string{"member"}),
+		sharesMissed: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "tallyglass_member_shares_missed_total", Help: "Shares that had not come 5 s after their round.",
+		}, []string{"member"}),
+	}
+	for phase := range count { // from zero, so that the first shows as a rise
+		m.lags.WithLabelValues(phase.String())
+		m.lateRounds.WithLabelValues(phase.String())
+	}
+	return m
+}
+
+// Collectors returns the metrics.
+func (n *Notes) Collectors() []prometheus.Collector {
+	return []prometheus.Collector{n.lags, n.lateRounds, n.shareDelays, n.sharesMissed}
+}
