@@ -129,8 +129,8 @@ func TestALateRoundShowsThoughTheNextIsQuick(t *testing.T) {
 		s.Shares(1, 2, 1)
 		s.open(2, [count]time.Duration{Arrived: 1800 * ms}, 2, 1)
 		s.open(3, quick, 1, 2, 3, 4)
-		s.at(2, 2500*ms)
-		s.Shares(3, 2, 2) // after it has opened
+		s.at(2, 6700*ms)
+		s.Shares(3, 2, 1) // long after it has opened
 		s.wantLines(`round=2 lag_ms=1800 phase=arrived phase_ms=1800 last="[bob cy]" missing=[di]`)
 		s.wantMetrics(`round_lag_seconds_bucket{phase="served",le="1"} 2`, `round_lag_seconds_bucket{phase="served",le="2"} 3`,
 			`round_lag_seconds_bucket{phase="released",le="0.005"} 3`, `late_rounds_total{phase="arrived"} 1`,

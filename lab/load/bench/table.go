@@ -89,6 +89,8 @@ func (b *bench) tables(r *Result, clients map[uint64][]Millis) (tables []Table) 
 		t := w.table(s.name)
 		if b.steps == nil {
 			t.takeWhole(r)
+		} else if tables != nil {
+			t.Limit = tables[0].Limit // or a slow recovery would pass for the hardware's doing
 		}
 		tables = append(tables, t)
 	}
@@ -278,15 +280,15 @@ func lastsOf(byRound [][]way) (lasts []Last) {
 func (t Table) print(w io.Writer, underFaults bool) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	row := func(format string, args ...any) { fmt.Fprintf(table, format+"\n", args...) }
-	over := "over all rounds"
+	over, limit := "over all rounds", "the hardware's limit"
 	if underFaults {
-		over = "in the worst round"
+		over, limit = "in the worst round", "the limit in health"
 	}
-	row("\nWHERE THE TIME WENT in %s, over %d rounds, in ms", t.Of, t.Rounds)
+	row("\nWHERE THE TIME WENT in %s (rounds: %d; times in ms)", t.Of, t.Rounds)
 	row("lag p99\t%v, %s", t.Took, over)
 	l := t.Limit
-	row("the hardware's limit\t%v = %v, the quickest to a store, + %.0f readers x %.1f us of CPU / %d cores; their own work is left out",
-		l.Total, l.Reach, l.Readers, l.Write, l.Cores)
+	row("%s\t%v = %v, the quickest to a store, + %.0f readers x %.1f us of CPU / %d cores; their own work is left out",
+		limit, l.Total, l.Reach, l.Readers, l.Write, l.Cores)
 	if t.SlowRead > 0 {
 		row("a read\t%v typically, and %v or more for the slowest 1%%, %s", t.Read, t.SlowRead, over)
 	}

@@ -141,7 +141,7 @@ func TestAWayIsTracedAcrossHosts(t *testing.T) {
 	if err != nil || len(m.Tables) != 1 || m.Hosts[0].Tables != nil {
 		t.Fatalf("got %+v, %v", m, err)
 	}
-	if table := m.Tables[0]; !slices.Contains(table.Uses, Use{mirror, sending, "from its upstream", 80, 0}) || table.Limit.Total != 91 {
+	if table := m.Tables[0]; !slices.Contains(table.Uses, Use{mirror, sending, "from its upstream", 80, 80}) || table.Limit.Total != 91 {
 		t.Errorf("got %+v", table)
 	}
 }

@@ -64,7 +64,11 @@ func trace(s *server, round uint64, byURL map[string]*server) way {
 	threads := Millis(httpd.Workers(n.Readers, n.Threads))
 	back(leg{s.Kind, phases.Served, sending, "to its readers"}, n.lag(phases.Stored), n.cpu(phases.Served)/threads)
 	for {
-		back(leg{s.Kind, phases.Stored, onDisk, "storing the round"}, n.lag(phases.Checked), -1)
+		if s.Kind == relay {
+			back(leg{relay, phases.Stored, computing, "storing the round"}, n.lag(phases.Checked), n.cpu(phases.Stored))
+		} else {
+			back(leg{s.Kind, phases.Stored, onDisk, "storing the round"}, n.lag(phases.Checked), -1)
+		}
 		back(leg{s.Kind, phases.Checked, computing, "checking the opening"}, n.lag(phases.Arrived), n.cpu(phases.Checked))
 		upstream, ready := byURL[n.From], n.lag(phases.Released)
 		if upstream != nil && upstream.Kind != s.Kind {
@@ -95,14 +99,14 @@ type Use struct {
 	Server string `json:"server"`
 	Use    string `json:"use"` // computing, sending, disk or waiting
 	What   string `json:"what"`
-	// Most is over the quickest 90% of the ways, and Last over the others.
+	// Most is over the quickest 90% of the ways, and Last over the slowest 10%.
 	Most Millis `json:"first_90_ms"`
 	Last Millis `json:"last_10_ms"`
 }
 
 // usesOf sums up ways, given quickest first. Of a leg that needs a core, what was not spent on one counts as waiting.
 func usesOf(ways []way) (uses []Use) {
-	most, last := ways[:rank(len(ways), 90)+1], ways[rank(len(ways), 90)+1:]
+	most, last := ways[:rank(len(ways), 90)+1], ways[len(ways)*9/10:]
 	for _, l := range legsOf(ways) {
 		a, b := mean(most, l), mean(last, l)
 		if a.onCore < 0 || b.onCore < 0 {
