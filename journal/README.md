@@ -53,6 +53,9 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Keeping other work away from the due time](off-peak.md) (version 2)
 - [What several machines showed](several-machines.md) (version 2)
 - [Three hundred members, and a thousand](three-hundred-members.md)
+- [Where the time goes](where-the-time-goes.md): the servers' own notes, and the table of the brief's load
+- [Probing one machine](probing-one-machine.md): what sets the lag, and the return after a crash
+- [Lag in five regions](five-regions.md): distance, and what five changes gained
 
 ## Serving
 - [How history lies on disk](storage-layout.md) (both versions)

@@ -60,7 +60,7 @@ type Notes struct {
 	Config
 	started time.Time // by the monotonic clock
 	metrics
-	logged
+	past
 
 	mu              sync.Mutex
 	served, settled uint64 // the newest rounds that are so

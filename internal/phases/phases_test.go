@@ -206,7 +206,7 @@ func TestAHaltAndItsBacklogGetOneLine(t *testing.T) {
 		s.open(321, [count]time.Duration{Stored: 1500 * ms})
 		s.wantLines(`round=1 lag_ms=600000 phase=arrived phase_ms=600000 last="[ann bob cy]" missing=[]`,
 			"round=321 lag_ms=1500 phase=stored phase_ms=1500 unlogged=300")
-		s.wantMetrics(`round_lag_seconds_count{phase="served"} 321`)
+		s.wantMetrics(`round_lag_seconds_count{phase="served"} 321`, `late_rounds_total{phase="released"} 0`)
 	})
 }
 

@@ -70,26 +70,27 @@ func (n *Notes) settle(last uint64) (closed []entry) {
 }
 
 func (n *Notes) judge(e *entry) {
-	var slowest Phase
-	var before, longest time.Duration
+	var took [count]time.Duration
+	var lag time.Duration
 	for phase := range count {
-		if !e.has(phase) {
-			continue
+		if e.has(phase) {
+			took[phase] = max(0, n.lag(e, phase)-lag)
+			lag += took[phase]
+			n.lags.WithLabelValues(phase.String()).Observe(lag.Seconds())
 		}
-		lag := max(before, n.lag(e, phase))
-		n.lags.WithLabelValues(phase.String()).Observe(lag.Seconds())
-		if lag-before > longest {
-			slowest, longest = phase, lag-before
-		}
-		before = lag
 	}
 	// A quiet member is sent no shares, and one that was itself late cannot tell when they came.
-	if e.active && n.lag(e, Released) <= late && e.stall == 0 {
+	if e.active && took[Released] <= late && e.stall == 0 {
 		n.countShares(e)
 	}
-	if before > late {
-		n.lateRounds.WithLabelValues(slowest.String()).Inc()
-		n.logLate(e, slowest, longest)
+	// A round that mostly waited for the one before it is late for the same reason, wherever it did its waiting.
+	behind := n.lastServed.Sub(n.Chain.Due(e.round))
+	if behind <= lag/2 {
+		n.cause = Phase(slices.Index(took[:], slices.Max(took[:])))
+	}
+	if lag > late {
+		n.lateRounds.WithLabelValues(n.cause.String()).Inc()
+		n.logLate(e, took[n.cause], behind > 0)
 	}
 	n.lastServed = e.reached[Served].At
 }
@@ -118,32 +119,32 @@ func (n *Notes) countShares(e *entry) {
 	}
 }
 
-// logged is what Run remembers of its log.
-type logged struct {
+// past is what Run remembers of earlier rounds.
+type past struct {
 	lines      *rate.Limiter
 	unlogged   int       // late rounds since the last line
 	lastServed time.Time // of the round before
+	cause      Phase     // that took longest in that round
 }
 
-func (n *Notes) logLate(e *entry, slowest Phase, took time.Duration) {
-	// A backlog is late for the reason that its first round was. It must leave lines for the next trouble.
-	inBacklog := n.Chain.Due(e.round).Before(n.lastServed)
+func (n *Notes) logLate(e *entry, took time.Duration, inBacklog bool) {
+	// A backlog must leave lines for the next trouble.
 	if (inBacklog && n.lines.Tokens() < logBurst) || !n.lines.Allow() {
 		n.unlogged++
 		return
 	}
 	line := []any{
 		"round", e.round, "lag_ms", n.lag(e, Served).Milliseconds(),
-		"phase", slowest.String(), "phase_ms", took.Milliseconds(),
+		"phase", n.cause.String(), "phase_ms", took.Milliseconds(),
 	}
 	switch {
 	case e.stall > took/4:
 		line = append(line, "stood_still_ms", e.stall.Milliseconds())
-	case slowest == Served:
+	case n.cause == Served:
 		line = append(line, "readers", e.readers)
-	case slowest == Arrived && e.from != "":
+	case n.cause == Arrived && e.from != "":
 		line = append(line, "last", []string{e.from})
-	case slowest == Arrived && n.Others != nil:
+	case n.cause == Arrived && n.Others != nil:
 		last, missing := n.awaited(e)
 		line = append(line, "last", last, "missing", missing)
 	}
@@ -179,7 +180,7 @@ func newMetrics() metrics {
 	m := metrics{
 		lags: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tallyglass_round_lag_seconds", Help: "From a round's due time until it reached a phase.",
-			Buckets: []float64{0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1, 2, 5, 10, 60, 600},
+			Buckets: []float64{0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1, 2, 5, 10, 30, 60, 120, 300, 600},
 		}, []string{"phase"}),
 		lateRounds: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "tallyglass_late_rounds_total", Help: "Rounds served over 1 s late, by the phase that took longest.",
