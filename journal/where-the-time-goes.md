@@ -34,7 +34,8 @@ These lines are from a member that ran, one that was paused, and the mirror. A h
     msg="a round was late" round=335 lag_ms=1811 phase=arrived phase_ms=1807 last=[http://127.0.0.1:11294]
 
 ## Wrong at first
-- **A paused mirror would have blamed its upstream,** since the round arrives as it wakes. The beat now notes when it oversleeps, and such a line names nobody. Beats are a second apart, so a pause of under 1.2 s can escape that.
+- **A round was late from 1 s on,** which would have kept silent about the 20 rounds of the same trial that came 0.8 s late. The line is now at 750 ms, when a quiet member itself begins to ask. In five regions, no quiet member needed over 616.
+- **A paused mirror would have blamed its upstream,** since the round arrives as it wakes. The beat now notes when it oversleeps, and such a line names nobody. Beats are a second apart, so a pause of under 1.2 s may escape that.
 - **A backlog was laid to the wrong phase.** After that halt, a healthy member counted three quarters of the late rounds under `released`, because it holds shares back while its pipeline is full. A round that mostly waited for the one before now takes that one's phase.
 - **After a crash, the limit came to 1,330 ms,** as it took the product's own restart for the quickest way to a store. Under faults, the table now gives the limit of health.
 - **We took a broadcast to use every thread,** which made a small one look as if it waited for a core. It starts a thread for each 64 readers.

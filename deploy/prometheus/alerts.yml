@@ -73,7 +73,7 @@ groups:
           unless time() - process_start_time_seconds < 11 * 60
         labels: {severity: ticket}
         annotations:
-          summary: '{{ printf "%.0f" $value }} rounds in 10 minutes were over a second late at {{ $labels.instance }}'
+          summary: '{{ printf "%.0f" $value }} rounds in 10 minutes were over 750 ms late at {{ $labels.instance }}'
 
       # Against the median member, since a wrong clock here would shift them all.
       - alert: TallyglassMemberSlow

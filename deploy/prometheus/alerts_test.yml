@@ -115,7 +115,7 @@ tests:
         eval_time: 13m
         exp_alerts:
           - exp_labels: {instance: bad, severity: ticket}
-            exp_annotations: {summary: 3 rounds in 10 minutes were over a second late at bad}
+            exp_annotations: {summary: 3 rounds in 10 minutes were over 750 ms late at bad}
 
   - name: one member is slow, but not all by a wrong clock, and a dead one hides nothing
     interval: 10s

@@ -146,9 +146,9 @@ func TestTheLineNamesThePhaseThatTookLongest(t *testing.T) {
 		run(t, func(s *server) {
 			took := [count]time.Duration{100 * ms, 100 * ms, 100 * ms, 100 * ms, 100 * ms}
 			s.open(1, took)
-			took[phase] = 700 * ms
+			took[phase] = 400 * ms
 			s.open(2, took)
-			s.wantLines(fmt.Sprintf("round=2 lag_ms=1100 phase=%v phase_ms=700%s", phase, more))
+			s.wantLines(fmt.Sprintf("round=2 lag_ms=800 phase=%v phase_ms=400%s", phase, more))
 			s.wantMetrics(fmt.Sprintf(`late_rounds_total{phase="%v"} 1`, phase))
 		})
 	}

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// late is the lag beyond which a round is logged and counted. A quiet member is well within it.
-	late = time.Second
+	// late is the lag beyond which a round is logged and counted. By then, even a quiet member expects to have it.
+	late = 750 * time.Millisecond
 	// patience is how many beats after a round was served its shares still count. Beats stop while the process does.
 	patience = 5
 	// leastStall is how late a beat must come to show that the process stood still.
@@ -183,7 +183,7 @@ func newMetrics() metrics {
 			Buckets: []float64{0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1, 2, 5, 10, 30, 60, 120, 300, 600},
 		}, []string{"phase"}),
 		lateRounds: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "tallyglass_late_rounds_total", Help: "Rounds served over 1 s late, by the phase that took longest.",
+			Name: "tallyglass_late_rounds_total", Help: "Rounds over 750 ms late, by the phase that took longest.",
 		}, []string{"phase"}),
 		shareDelays: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tallyglass_member_share_delay_seconds", Help: "From a round's due time until a member's share came.",
