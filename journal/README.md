@@ -635,6 +635,9 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB20](bugs/KB20-loose-ends-of-the-tests.md) | A leaver's test failed on crowded cores, and three loose ends | fixed in part | CI and a review |
 | [NO2](bugs/NO2-documented-command-deleted.md) | A command that the released manual names was deleted | fixed | a tester |
 | [LR1](bugs/LR1-dashboard-misses-late-rounds.md) | The dashboard and the alerts missed late rounds | fixed | a tester |
+| [LR2](bugs/LR2-late-rounds-name-innocents.md) | The notes of late rounds blamed servers that had done nothing wrong | fixed | a tester |
+| [LR3](bugs/LR3-nonsense-hides-a-late-share.md) | A member could hide its late shares by sending nonsense first | fixed | a tester |
+| [LR4](bugs/LR4-long-backlog-loses-its-line.md) | A long backlog was undercounted, and could lose the line that named its cause | fixed | a tester |
 | [KB21](bugs/KB21-briefs-load-loses-reads.md) | The brief's own load loses reads and deliveries | fixed in part | a tester |
 | [KB23](bugs/KB23-flood-fills-every-block.md) | A stranger can fill every block | open | a review |
 | [KB24](bugs/KB24-stranger-spends-the-rate.md) | Strangers can spend a server's rate and places | open | a review |

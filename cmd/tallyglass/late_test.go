@@ -41,7 +41,9 @@ func TestALateRoundIsNamed(t *testing.T) {
 			chaintest.Must(os.FindProcess(p.PID)).Signal(s)
 		}
 	}
-	until(ctx, t, "a round on time", func() bool { return metric(member, "lag_seconds") < 1 })
+	until(ctx, t, "a round on time, at a member that has linked up", func() bool {
+		return metric(member, `member_share_delay_seconds_count{member="node-3"}`) > 0 && metric(member, "lag_seconds") < 1
+	})
 	signal(syscall.SIGSTOP)
 	defer signal(syscall.SIGCONT)
 	until(ctx, t, "an overdue round", func() bool { return metric(member, "lag_seconds") > 1.5 })

@@ -62,9 +62,10 @@ type Notes struct {
 	metrics
 	past
 
-	mu              sync.Mutex
-	served, settled uint64 // the newest rounds that are so
-	rounds          [Kept]entry
+	mu                       sync.Mutex
+	checked, served, settled uint64 // the newest rounds that are so
+	displaced                entry  // the oldest that was served, and lost its place before it was settled
+	rounds                   [Kept]entry
 }
 
 type entry struct {
@@ -112,7 +113,7 @@ func (n *Notes) Shares(peer int, first uint64, rounds int) {
 		return
 	}
 	now := n.Now()
-	n.update(first, min(first+uint64(rounds)-1, n.newestServed()+sharesAhead), func(e *entry) {
+	n.update(first, min(first+uint64(rounds)-1, n.horizon()), func(e *entry) {
 		if peer >= len(e.shares) {
 			e.shares = append(e.shares, make([]time.Duration, peer+1-len(e.shares))...)
 		}
@@ -128,6 +129,7 @@ func (n *Notes) Checked(first, last uint64, arrived Moment, from string) {
 	n.update(first, last, func(e *entry) {
 		if !e.has(Checked) {
 			e.reached[Arrived], e.reached[Checked], e.from = arrived, now, from
+			n.checked = max(n.checked, e.round)
 		}
 	})
 }
@@ -160,6 +162,13 @@ func (n *Notes) newestServed() uint64 {
 	return n.served
 }
 
+// horizon is the last round that may have notes before it is checked. A disk that hangs does not hold it back.
+func (n *Notes) horizon() uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return max(n.checked, n.served) + sharesAhead
+}
+
 func (e *entry) has(p Phase) bool { return !e.reached[p].At.IsZero() }
 
 // update changes the notes of some rounds under the lock, unless they are settled or no longer kept.
@@ -172,6 +181,9 @@ func (n *Notes) update(first, last uint64, change func(*entry)) {
 	for round := max(first, n.settled+1, oldestKept(last)); round <= last; round++ {
 		e := &n.rounds[round%Kept]
 		if e.round < round {
+			if e.round > n.settled && e.has(Served) && (n.displaced.round == 0 || e.round < n.displaced.round) {
+				n.displaced = *e // the first round of a backlog tells its cause
+			}
 			*e = entry{round: round}
 		}
 		if e.round == round {

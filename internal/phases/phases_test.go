@@ -25,7 +25,7 @@ import (
 
 const ms = time.Millisecond
 
-// A server has running notes, on a chain whose round 1 is due 2 s after its start.
+// A server has running notes, on a chain whose round 1 is due in 2 s.
 type server struct {
 	*Notes
 	t      *testing.T
@@ -40,17 +40,18 @@ func run(t *testing.T, test func(*server)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &server{t: t}
 		s.others.Store(&map[int]string{1: "ann", 2: "bob", 3: "cy"})
-		s.start(chain, 0)
+		s.start(chain, 0, time.Hour)
 		test(s)
 	})
 }
 
-func (s *server) start(chain *spec.Chain, newest uint64) {
+func (s *server) start(chain *spec.Chain, newest uint64, ago time.Duration) {
 	s.Notes = New(Config{
 		Chain: chain, Newest: newest, Log: slog.New(slog.NewTextHandler(s, nil)),
 		Now:    func() time.Time { return time.Now().Add(time.Duration(s.jump.Load())) },
 		Others: func(uint64) map[int]string { return *s.others.Load() },
 	})
+	s.started = s.started.Add(-ago)
 	go s.Run(s.t.Context())
 }
 
@@ -229,7 +230,7 @@ func TestLastingLatenessGetsALineAMinute(t *testing.T) {
 func TestCatchingUpAfterAStartIsNotLateness(t *testing.T) {
 	run(t, func(s *server) {
 		s.at(5000, time.Second)
-		s.start(s.Chain, 10)
+		s.start(s.Chain, 10, 0)
 		s.Stored(5000)
 		s.Served(5000, 0)
 		s.open(5001, quick)
@@ -294,4 +295,97 @@ func BenchmarkARoundsNotes(b *testing.B) {
 		n.Served(round, 0)
 		n.settle(round)
 	}
+}
+
+// A quiet member is sent shares only once it asks, so their times say nothing of their senders.
+func TestAQuietMemberNamesNobody(t *testing.T) {
+	run(t, func(s *server) {
+		s.at(1, 0)
+		s.Released(1, 1, s.Now(), false)
+		s.open(1, [count]time.Duration{Released: 760 * ms}, 1)
+		s.wantLines("phase=arrived phase_ms=760 quiet=true")
+	})
+}
+
+// The first beat is at 750 ms, so it oversleeps by only a little of a pause that makes a round late.
+func TestAShortPauseIsNotLaidToTheUpstream(t *testing.T) {
+	for _, pause := range []time.Duration{800 * ms, 900 * ms, 990 * ms} {
+		run(t, func(s *server) {
+			s.at(1, 0)
+			s.jump.Store(int64(pause - 750*ms))
+			s.at(1, pause)
+			s.Checked(1, 1, s.Moment(), "http://up")
+			s.Stored(1)
+			s.Served(1, 0)
+			s.wantLines(fmt.Sprint("stood_still_ms=", (pause - 750*ms).Milliseconds()))
+		})
+	}
+}
+
+// On a busy machine, a beat is late now and then. That explains no wait that went on long after it.
+func TestALateBeatHidesNoName(t *testing.T) {
+	run(t, func(s *server) {
+		s.at(1, 0)
+		s.Released(1, 1, s.Now(), true)
+		s.Shares(1, 1, 1)
+		s.jump.Store(int64(60 * ms))
+		s.open(1, [count]time.Duration{Released: 1500 * ms}, 2, 3)
+		s.wantLines(`last="[bob cy]" missing=[]`)
+		s.wantMetrics(`member_share_delay_seconds_count{member="cy"} 1`)
+	})
+}
+
+func TestADiskThatHangsMakesNoShareMissing(t *testing.T) {
+	run(t, func(s *server) {
+		for round := uint64(1); round <= 200; round++ {
+			s.at(round, 0)
+			s.Released(round, round, s.Now(), true)
+			s.Shares(1, round, 1)
+			s.Checked(round, round, s.Moment(), "")
+		}
+		s.Stored(200)
+		s.Served(200, 0)
+		s.wantLines("round=1 lag_ms=398000 phase=stored phase_ms=398000")
+		s.wantMetrics(`member_shares_missed_total{member="ann"} 0`)
+	})
+}
+
+// A mirror that was cut off for an hour gets all those rounds at once, which is more than have notes.
+func TestEveryRoundOfALongBacklogCountsAsLate(t *testing.T) {
+	run(t, func(s *server) {
+		s.at(1800, time.Second)
+		s.Stored(1800)
+		s.Served(1800, 0)
+		s.lines()
+		s.wantMetrics(`late_rounds_total{phase="arrived"} 1800`)
+	})
+}
+
+// A faulty member's shares of later rounds make the notes shorter still.
+func TestAQuickBacklogLeavesTheLineOfItsFirstRound(t *testing.T) {
+	for _, rounds := range []uint64{400, 500, 1800} {
+		run(t, func(s *server) {
+			halt := time.Duration(rounds)*2*time.Second - time.Second
+			s.open(1, [count]time.Duration{Arrived: halt}, 1, 2)
+			for round := uint64(2); round <= rounds; round++ {
+				s.open(round, [count]time.Duration{})
+			}
+			s.Shares(3, rounds+sharesAhead, 1)
+			s.wantLines(fmt.Sprintf(`round=1 lag_ms=%d phase=arrived phase_ms=%[1]d last="[ann bob]" missing=[cy]`, halt.Milliseconds()))
+			s.wantMetrics(fmt.Sprint(`late_rounds_total{phase="arrived"} `, rounds))
+		})
+	}
+}
+
+func TestAMemberThatIsStillLinkingUpBlamesNobody(t *testing.T) {
+	run(t, func(s *server) {
+		s.at(5, -150*ms)
+		s.start(s.Chain, 4, 0)
+		s.open(5, [count]time.Duration{Arrived: 900 * ms}, 1)
+		for round := uint64(6); round <= 8; round++ {
+			s.open(round, quick, 1, 2)
+		}
+		s.wantLines("round=5 lag_ms=900 phase=arrived phase_ms=900")
+		s.wantMetrics(`member_shares_missed_total{member="bob"} 0`, `member_shares_missed_total{member="cy"} 1`)
+	})
 }

@@ -1,6 +1,7 @@
 package phases
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -18,8 +19,10 @@ const (
 	late = 750 * time.Millisecond
 	// patience is how many beats after a round was served its shares still count. Beats stop while the process does.
 	patience = 5
+	// linkUp is how long after its start a member may lack shares only because it has no link yet.
+	linkUp = 5 * time.Second
 	// leastStall is how late a beat must come to show that the process stood still.
-	leastStall = 200 * time.Millisecond
+	leastStall = 20 * time.Millisecond
 
 	// So many late rounds are logged at once, and after that one in each interval.
 	logBurst    = 10
@@ -36,6 +39,7 @@ func (n *Notes) Run(ctx context.Context) {
 			if n.Chain.Due(e.round).After(n.startedAt()) {
 				n.judge(&e)
 			}
+			n.lastRound = max(n.lastRound, e.round)
 		}
 		served[beat%patience] = n.newestServed()
 	}
@@ -49,7 +53,7 @@ func (n *Notes) awaitBeat(ctx context.Context) bool {
 		return false
 	}
 	if now := n.Now(); now.Sub(beat) > leastStall {
-		n.update(0, min(n.Chain.RoundAt(now), n.newestServed()+sharesAhead), func(e *entry) {
+		n.update(0, min(n.Chain.RoundAt(now), n.horizon()), func(e *entry) {
 			if !e.has(Served) || e.reached[Served].At.After(beat) {
 				e.stall = max(e.stall, now.Sub(beat))
 			}
@@ -60,12 +64,18 @@ func (n *Notes) awaitBeat(ctx context.Context) bool {
 
 // settle closes the notes up to a round, and returns those that were open.
 func (n *Notes) settle(last uint64) (closed []entry) {
+	n.mu.Lock()
+	if n.displaced.round > 0 {
+		closed, last, n.displaced = []entry{n.displaced}, max(last, n.displaced.round), entry{}
+	}
+	n.mu.Unlock()
 	n.update(0, last, func(e *entry) {
 		if e.has(Served) {
 			closed = append(closed, *e)
 		}
 		e.shares, n.settled = nil, e.round
 	})
+	slices.SortFunc(closed, func(a, b entry) int { return cmp.Compare(a.round, b.round) })
 	return closed
 }
 
@@ -80,7 +90,7 @@ func (n *Notes) judge(e *entry) {
 		}
 	}
 	// A quiet member is sent no shares, and one that was itself late cannot tell when they came.
-	if e.active && took[Released] <= late && e.stall == 0 {
+	if e.active && n.linkedFor(e) && took[Released] <= late && !e.stoodStill(took[Arrived]) {
 		n.countShares(e)
 	}
 	// A round that mostly waited for the one before it is late for the same reason, wherever it did its waiting.
@@ -89,10 +99,20 @@ func (n *Notes) judge(e *entry) {
 		n.cause = Phase(slices.Index(took[:], slices.Max(took[:])))
 	}
 	if lag > late {
-		n.lateRounds.WithLabelValues(n.cause.String()).Inc()
+		// So were the rounds before it, if a backlog was too long for the notes.
+		unnoted := e.round - 1 - min(e.round-1, max(n.lastRound, n.Chain.RoundAt(n.startedAt())))
+		n.unlogged += int(unnoted)
+		n.lateRounds.WithLabelValues(n.cause.String()).Add(float64(1 + unnoted))
 		n.logLate(e, took[n.cause], behind > 0)
 	}
 	n.lastServed = e.reached[Served].At
+}
+
+func (n *Notes) linkedFor(e *entry) bool { return n.Chain.Due(e.round).Sub(n.startedAt()) > linkUp }
+
+// stoodStill reports whether the process's own stall was much of a wait, or all that made it late.
+func (e *entry) stoodStill(wait time.Duration) bool {
+	return e.stall > max(0, min(wait/4, wait-late-leastStall))
 }
 
 func (e *entry) shareOf(peer int) (delay time.Duration, came bool) {
@@ -123,6 +143,7 @@ func (n *Notes) countShares(e *entry) {
 type past struct {
 	lines      *rate.Limiter
 	unlogged   int       // late rounds since the last line
+	lastRound  uint64    // that was settled
 	lastServed time.Time // of the round before
 	cause      Phase     // that took longest in that round
 }
@@ -138,13 +159,15 @@ func (n *Notes) logLate(e *entry, took time.Duration, inBacklog bool) {
 		"phase", n.cause.String(), "phase_ms", took.Milliseconds(),
 	}
 	switch {
-	case e.stall > took/4:
+	case e.stoodStill(took):
 		line = append(line, "stood_still_ms", e.stall.Milliseconds())
 	case n.cause == Served:
 		line = append(line, "readers", e.readers)
 	case n.cause == Arrived && e.from != "":
 		line = append(line, "last", []string{e.from})
-	case n.cause == Arrived && n.Others != nil:
+	case n.cause == Arrived && n.Others != nil && !e.active:
+		line = append(line, "quiet", true) // it got shares only when it asked, so their times show nothing
+	case n.cause == Arrived && n.Others != nil && n.linkedFor(e):
 		last, missing := n.awaited(e)
 		line = append(line, "last", last, "missing", missing)
 	}

@@ -3,6 +3,7 @@ package reveal
 import (
 	"time"
 
+	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/phases"
 	"tallyglass.example/tallyglass/internal/spec"
 )
@@ -11,6 +12,17 @@ import (
 type progress struct {
 	released uint64    // the newest round whose share was noted
 	inputAt  time.Time // when the machine last took up messages, or its own share
+}
+
+// wellFormed counts the shares that a message begins with. The machine drops
+// whatever is no point and waits on, so that must not pass for a share in time.
+func wellFormed(points []byte) (count int) {
+	for ; count < min(len(points)/curve.WideG1Size, Pipeline); count++ {
+		if _, err := curve.ParseWideG1(points[count*curve.WideG1Size:][:curve.WideG1Size]); err != nil {
+			break
+		}
+	}
+	return count
 }
 
 // advance is [Machine.Advance], and notes what that has done once it is done.

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
@@ -93,7 +92,7 @@ func (s *Service) Deliver(ctx context.Context, from int, m wire.Message, size in
 	case *wire.WantRounds:
 		s.requests.Offer(ctx, from, m, size) // a slow disk must not hold up the shares behind it
 	case *wire.RevealedShares:
-		s.Notes.Shares(from, m.First, min(len(m.Points)/curve.WideG1Size, Pipeline))
+		s.Notes.Shares(from, m.First, wellFormed(m.Points))
 		s.lost.receive(from, m)
 	}
 	s.messages.Put(ctx, from, m, size)
