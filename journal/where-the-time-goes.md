@@ -4,6 +4,105 @@ We could not say where a round's lag went without patching the product. [One mac
 Operators were worse off: [three rounds came 1.8 s late while the dashboard showed 8 ms](bugs/LR1-dashboard-misses-late-rounds.md).
 So each server now notes when each round reached each phase (`internal/phases`). Its metrics, its log and the benchmark's table all come from those notes. Figures are measured unless they are called calculated.
 
+## The first table: the brief's load
+All shared one virtual machine of 32 EPYC cores, and nothing had been sped up since e9cccf82. Times are ms after the due time.
+
+    tallylab bench --members 120 --uplink none --lookahead 166s --warmup 14s --read-warmup 4s --rounds 30 \
+        --mirrors 24 --rate 300000 --waiters 40000 --shipped --clients 8
+
+**Lag p99 was 174 ms, where the limit is 36. Over half of the way to the readers is spent waiting, mostly for a core during the broadcast.**
+That is run 3. In runs 1 and 2 the host took 12.5% and 8.2% of the machine, and **they failed, by lost reads.** No run had a wrong answer or a missed delivery.
+
+| | run 3 | run 2 | run 1 |
+| --- | --- | --- | --- |
+| lag: p50; p99 | 57.9; **174.1** | 91.1; 294.9 | 103.4; 540.7 |
+| the limit (calculated) | **35.5** | 48.0 | 55.2 |
+| which is the quickest way to a mirror's disk | 9.2 | 14.6 | 16.1 |
+| plus first copies × µs of CPU, over 32 cores | 40,755 × 20.7 | 40,572 × 26.4 | 40,248 × 31.1 |
+| a read: typical; slowest 1% | 5.8; 647 | 909; never | 2,163; never |
+| reads lost, of 18 million | none | 1.19 million | 2.83 million |
+
+That limit leaves out the waiters' own reading, which here shares the cores. At [15 µs each](probing-one-machine.md) it adds 19, which makes 54, close to the 57 that profiles gave. It leaves out the reads as well.
+
+A cell has when half, 90% and the last had finished in the median round, and in brackets the last of any round.
+
+| phase | run 3 | run 2 | run 1 |
+| --- | --- | --- | --- |
+| all members: share released | 1.5, 6.8, 16 (22) | 3.0, 12, 29 (96) | 3.3, 13, 27 (181) |
+| active members: shares arrived | 5.5, 9.5, 13 (21) | 9.8, 20, 23 (96) | 10, 19, 23 (221) |
+| active members: checked | 11, 19, 24 (41) | 21, 42, 59 (143) | 24, 46, 55 (277) |
+| active members: stored | 18, 28, 41 (82) | 34, 60, 73 (151) | 39, 69, 77 (285) |
+| all members, most of them quiet: stored | 224, 241, 255 (289) | 230, 253, 277 (327) | 231, 256, 278 (378) |
+| mirrors: arrived | 13, 18, 23 (69) | 24, 33, 40 (110) | 26, 35, 46 (191) |
+| mirrors: checked | 15, 22, 30 (71) | 26, 40, 63 (124) | 30, 45, 63 (1,235) |
+| mirrors: stored | 21, 34, 45 (102) | 38, 65, 84 (164) | 40, 70, 96 (1,243) |
+| mirrors: served to rank 0 | 62, 129, 178 (290) | 113, 232, 303 (464) | 113, 252, 382 (1,657) |
+| waiters: in the socket | 49, 103, 176 (287) | 79, 172, 332 (463) | 83, 178, 401 (1,458) |
+| waiters: verified | 58, 114, 238 (328) | 92, 182, 369 (672) | 96, 191, 455 (1,638) |
+| 192 real clients: verified | 56, 88, 140 (195) | 92, 140, 214 (341) | 98, 144, 265 (964) |
+
+Each round was traced to each mirror's readers. A cell has the mean of the quickest 90% of those ways, and in brackets that of the slowest 10%.
+
+| leg | run 3 | run 2 | run 1 |
+| --- | --- | --- | --- |
+| waiting: the member, for its timer | 2.1 (1.8) | 2.9 (3.6) | 4.2 (4.2) |
+| waiting: for the others' shares | 3.2 (4.1) | 7.0 (7.1) | 6.2 (12.3) |
+| computing: it checks the opening | 3.4 (3.6) | 5.8 (6.1) | 5.7 (6.4) |
+| waiting: for a core meanwhile | 0 (0) | 1.0 (1.5) | 1.4 (3.5) |
+| disk: the member | 3.2 (4.0) | 5.1 (6.3) | 5.3 (11.1) |
+| sending: to the mirror | 2.1 (2.8) | 4.3 (7.3) | 6.0 (14.5) |
+| computing: the mirror checks | 1.7 (3.9) | 2.0 (4.2) | 2.4 (9.2) |
+| waiting: for a core meanwhile | 0.6 (0) | 1.6 (3.7) | 2.3 (17.0) |
+| disk: the mirror | 7.0 (9.5) | 11.8 (22.8) | 12.9 (65.3) |
+| sending: to its readers | 12.3 (34.3) | 16.9 (43.6) | 19.0 (61.3) |
+| **waiting: for a core meanwhile** | **30.6 (107.6)** | **56.3 (189.0)** | **70.1 (321.1)** |
+| up to the 90%: computing, sending, disk, waiting | 8, 22, 16, 55% | 7, 18, 15, 60% | 6, 18, 13, 62% |
+
+The member's CPU time counts from its own share on, so some of its wait for a core shows as computing. The legs on disk include a wait for a core too.
+
+| why the last mirror was last, in rounds of 30, and by how much behind the middle one | run 3 | run 2 | run 1 |
+| --- | --- | --- | --- |
+| more work: one of the three busy mirrors, with about 5,500 first copies against 1,150 | 26, by 115 | 23, by 196 | 22, by 271 |
+| a slower machine: as many readers as the middle one, but slower to send | 4, by 103 | 7, by 135 | 7, by 247 |
+| a slower machine: its sync | | | 1, by 1,103 |
+
+No last mirror had a fault, or had lost most in waiting for others. So the machines are busy, and need less to do while first copies go out. The tail is the busy mirrors' extra work.
+
+### After a crash of all mirrors
+These are three more runs, with `--faults crash`. The mirrors are killed just before a round, and started again a second later. Times are seconds after that round was due.
+The limit is [about 2 s](probing-one-machine.md#a-crash-of-all-mirrors), by calculation. **All three failed, by lost reads,** as e9cccf82 does. No answer was wrong.
+
+| half, 90% and the last | run 4 | run 5 | run 6 |
+| --- | --- | --- | --- |
+| mirrors: arrived | 3.2, 3.5, 4.2 | 2.7, 3.0, 3.6 | 2.8, 3.4, 3.7 |
+| mirrors: stored, and ready to serve | 3.3, 4.0, 4.4 | 2.7, 3.2, 3.8 | 3.0, 3.6, 3.8 |
+| waiters: verified | 5.8, 9.3, 12.3 | 4.3, 7.2, 10.4 | 4.8, 7.9, 11.3 |
+| real clients: verified | 10.6, 11.3, 12.6 | 8.6, 9.5, 9.8 | 10.0, 10.8, 11.0 |
+| a read of that period: typical; slowest 1% | 12.5; 15.7 | 9.3; 10.2 | 11.0; 12.5 |
+| a mirror's wait for its own start: quickest 90% (slowest 10%) | 3.0 (3.5) | 2.4 (3.1) | 2.6 (3.3) |
+| up to the 90% of mirrors: computing, sending, disk, waiting | 2, 4, 2, 92% | 2, 3, 2, 93% | 1, 5, 2, 92% |
+| the last mirror: a fault, its own start, behind the middle one by | 1.1 | 1.1 | 0.8 |
+
+The middle mirror had no reader yet when it got the round. Two thirds of the last waiter's time come after the last mirror is ready, and the notes do not see those dials and handshakes.
+**The real clients are about twice as late as the typical simulated waiter.** We do not know why. Unlike those, they hold hearings and check certificates.
+
+## What the notes cost
+Runs of e9cccf82 and of the notes took turns. They show no cost, but **the host's share varied far more than any likely cost,** so they could hide one of about 20 ms. By the microbenchmark below, it is under 0.05 ms.
+
+| runs | e9cccf82 | with notes |
+| --- | --- | --- |
+| 1, 2, 3: the host took, % | 14.6; 11.1; 0 | 12.5; 8.2; 0 |
+| lag p99 | 508; 340; 184 | 541; 295; 174 |
+| lag p50 | 116; 101; 59 | 103; 91; 58 |
+| read p99 | never; never; 959 | never; never; 647 |
+| reads lost, millions | 4.19; 1.96; 0 | 2.83; 1.19; 0 |
+| a member's CPU for a round, ms | 30.0; 27.6; 23.5 | 28.8; 26.0; 22.7 |
+| the mirrors' cores | 12.2; 12.7; 11.6 | 12.3; 12.9; 11.2 |
+| 4, 5, 6: the host took, % | 2.4; 1.2; 0 | 0.8; 0; 0 |
+| lag p99 of the median healthy round | 270; 176; 158 | 209; 160; 172 |
+| from the restart until every waiter was on time, s | 16.0; 12.2; 9.3 | 11.5; 9.4; 10.1 |
+| reads lost, millions | 4.94; 4.48; 2.04 | 4.73; 1.74; 3.09 |
+
 ## The options
 | option | what became of it |
 | --- | --- |
