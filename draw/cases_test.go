@@ -200,6 +200,7 @@ func (v *vectors) addReceipts() {
 	add("weighted sample with replacement", "weighted", Rules{Method: Sample, Count: 8, Replacement: true, Extensions: []uint64{4}}, 4)
 	add("from a spreadsheet", "German Excel", Rules{Method: Winners, Count: 2}, 0)
 	add("with a source", "imported", Rules{Method: Winners, Count: 1}, 0)
+	add("with a reading", "imported as stated", Rules{Method: Winners, Count: 1}, 0)
 
 	sorted := v.receipt("weighted winners")
 	var tree map[string]any
@@ -282,6 +283,8 @@ func (v *vectors) addBadReceipts() {
 	v.BadReceipts = append(v.BadReceipts,
 		edit{Name: "another source", Error: "invalid", Base: "with a source", Old: `0000000001"`, New: `0000000002"`},
 		edit{Name: "a source of zeros", Error: "malformed", Base: "with a source", Old: `0000000001"`, New: `0000000000"`},
+		edit{Name: "another reading", Error: "invalid", Base: "with a reading", Old: `drop=4`, New: `drop=5`},
+		edit{Name: "a reading that was added", Error: "invalid", Base: "with a source", Old: `"source"`, New: `"reading": "sheet=1", "source"`},
 		edit{Name: "another chain is trusted", Error: "invalid", Base: "winners", Chain: beacon.Hash{1}},
 		edit{Name: "the winning ticket has another owner", Error: "invalid", Base: "a ticket", List: "tickets, with the owners swapped"},
 		edit{Name: "another column is renamed", Error: "invalid", Base: "a ticket", List: "tickets, with another title"},
@@ -302,6 +305,10 @@ func (v *vectors) addBadPlans() {
 	add("a lone surrogate in the title", "invalid", "winners", "Spring", `\ud800`)
 	add("an invisible character in the title", "invalid", "winners", "Spring", `Spring\u200b`)
 	add("a change of direction in the title", "invalid", "winners", "Spring", `\u202eSpring`)
+	add("a reading with an escape", "invalid", "with a reading", "drop=4", `drop=\u001b`)
+	add("a reading of over 1,024 bytes", "invalid", "with a reading", "drop=4", "drop=4"+strings.Repeat(",4", 500))
+	add("a reading written as empty", "malformed", "with a source", `"source"`, `"reading":"","source"`)
+	add("a reading written as an object", "malformed", "with a source", `"source"`, `"reading":{"header":1},"source"`)
 	add("extensions out of order", "invalid", "extended sample", "[4,8]", "[8,4]")
 	add("an extension repeated", "invalid", "extended sample", "[4,8]", "[4,4]")
 	add("an extension of 0", "invalid", "extended sample", "[4,8]", "[0,8]")

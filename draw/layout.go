@@ -38,6 +38,8 @@ type Layout struct {
 	// Source is a hash of the file that the list was imported from, if that holds more than the list.
 	// It plays no part in reading a list.
 	Source beacon.Hash `json:"source,omitzero"`
+	// Reading says how that file was imported, in words that package importer knows. It plays no part here either.
+	Reading string `json:"reading,omitempty"`
 }
 
 var separatorNames = map[string]string{"": "commas", ";": "semicolons", "|": "bars", "\t": "tabs"}
@@ -54,6 +56,8 @@ func (l Layout) check() error {
 		return fmt.Errorf("a separator other than the comma is a semicolon, a bar or a tab, not %.40q", l.Separator)
 	case len(l.NameColumns) > maxNameColumns:
 		return fmt.Errorf("a name is joined from at most %d columns", maxNameColumns)
+	case printable([]byte(l.Reading)) != nil:
+		return errors.New("what it says of its file's reading is not printable")
 	}
 	for _, title := range l.chosenTitles() {
 		if printable([]byte(title)) != nil || columnTitle(title) == "" {

@@ -22,6 +22,8 @@ func (v *vectors) addSpreadsheets() {
 	add("semicolons after a byte order mark", table(";", ""), "\ufeff\r\nname;weight\r\nLee, Zoë;3\r\n", 0, entrant{"Lee, Zoë", 3})
 	add("tabs, with empty fields", table("\t", "", "Email"), "\tEmail\tweight\t\n\t \"a@b\" \t2\t\nx\tc@d\t1\ty\n", 0, entrant{"a@b", 2}, entrant{"c@d", 1})
 	add("imported", Layout{Format: CSV, WeightColumn: "weight", Source: [32]byte{31: 1}}, "name,weight\nAnn,2\nBo,1\n", 0, entrant{"Ann", 2}, entrant{"Bo", 1})
+	add("imported as stated", Layout{Format: CSV, WeightColumn: "weight", Source: [32]byte{31: 1},
+		Reading: "separator=comma header=1 names=2 tickets=3 seed=none drop=4"}, "name,weight\nAnn,2\nBo,1\n", 0, entrant{"Ann", 2}, entrant{"Bo", 1})
 	add("bars", table("|", ""), "name|town\nAnn|Oslo\n", 0, entrant{"Ann", 1})
 	add("a comma in a title", table(";", "", "Last, first"), "Last, first;town\nLee, Ann;Oslo\n", 0, entrant{"Lee, Ann", 1})
 	add("semicolons in a quoted title", table("", ""), "\"a;b;c\",name\n1,Ann\n", 0, entrant{"Ann", 1})

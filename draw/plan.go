@@ -191,6 +191,7 @@ func (l Layout) options() (b []byte) {
 	if l.Source != (beacon.Hash{}) {
 		option("source", string(l.Source[:]))
 	}
+	option("reading", l.Reading)
 	return b
 }
 

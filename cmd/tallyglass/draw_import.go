@@ -211,6 +211,12 @@ func describeReading(w io.Writer, r *importer.Result) {
 	if r.Reading.Sheet != "" {
 		fmt.Fprintf(&text, "sheet     %q\n", r.Reading.Sheet)
 	}
+	if r.Reading.Encoding != "" {
+		fmt.Fprintf(&text, "encoding  %q\n", r.Reading.Encoding)
+	}
+	if r.Reading.Decimal != "" {
+		fmt.Fprintf(&text, "decimals  begin at %q\n", r.Reading.Decimal)
+	}
 	if r.Description != "" && len(r.Doubts) == 0 {
 		fmt.Fprintf(&text, "imported  %s\n", r.Description)
 	}

@@ -53,7 +53,7 @@ func (f *listFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&a.Rest, "doubtful-rows", "", "  and `keep` or drop every other row that is in doubt")
 }
 
-// addQuietFlags is for the steps after "commit", which seldom need an answer, since they try them all.
+// addQuietFlags is for the steps after "commit", which seldom need an answer, since a plan states them.
 func (f *listFlags) addQuietFlags(cmd *cobra.Command) {
 	f.addFlags(cmd)
 	for _, name := range answerFlags {
@@ -162,11 +162,16 @@ func (f *listFlags) bound(plan *draw.Plan, layout draw.Layout) (*draw.List, *imp
 	list, err := readList(io.MultiReader(bytes.NewReader(source.Data), file), f.path, layout)
 	if err == nil && plan.CheckList(list) == nil {
 		return list, nil, nil
-	} else if reading, imported := importer.Match(source, answers, plan); reading != nil {
+	}
+	reading, imported, why := importer.Find(source, answers, plan)
+	const advice = `use the plain list that "draw commit" wrote, or the file that it was given`
+	switch {
+	case why == nil:
 		return imported, reading, nil
-	} else if err != nil && !drawsNumbers(plan.Method) {
-		err = invalid{fmt.Errorf(`%s does not give the plan's list; use the plain list that "draw commit" wrote, `+
-			"or the file that it was given, with the same flags for its rows and columns", f.path)}
+	case errors.Is(why, importer.ErrCannotTell):
+		err = pending{fmt.Errorf("%s: %w; %s, with the same flags for its rows and columns", f.path, why, advice)}
+	case err != nil && !drawsNumbers(plan.Method):
+		err = invalid{fmt.Errorf("%s does not give the plan's list: %w; %s", f.path, why, advice)}
 	}
 	return list, nil, err
 }

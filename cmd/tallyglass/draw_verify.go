@@ -37,7 +37,7 @@ Either proves nothing if it is copied from the receipt.
 
 Exit status 0 means valid; 1, invalid; 2, that the check could not be made; and
 3, that no fault was found, but the draw is not shown to be fair, as you gave neither,
-or as your file holds more than the plan binds.`,
+or as your file holds more than the plan binds, or no way to read it was found.`,
 		Args:   oneFile("receipt"),
 		PreRun: offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -233,7 +233,10 @@ func readReceipt(
 		return nil, err
 	}
 	defer f.Close()
-	return draw.VerifyFile(f, info.Size(), trust, listFor(io.NewSectionReader(f, 0, 512<<20)))
+	head, _ := io.ReadAll(io.LimitReader(f, int64(len(byteOrderMark)))) // a failure comes again
+	start := int64(len(head) - len(bytes.TrimPrefix(head, []byte(byteOrderMark))))
+	text := io.NewSectionReader(f, start, info.Size()-start)
+	return draw.VerifyFile(text, text.Size(), trust, listFor(io.NewSectionReader(text, 0, 512<<20)))
 }
 
 // planIn reads a receipt only as far as its plan, and returns nil if it has none.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,9 @@ import (
 )
 
 // This file reads the flags, arguments and files that several commands take.
+
+// byteOrderMark is what some editors put before a document that they save.
+const byteOrderMark = "\ufeff"
 
 func chainFlag(text string) (hash spec.Hash, err error) {
 	if text == "" {
@@ -109,7 +113,7 @@ func readDocument(path string) (_ []byte, err error) {
 	if len(data) == limit {
 		return nil, fmt.Errorf("%s is over 512 MiB, which is more than tallyglass reads", path)
 	}
-	return data, err
+	return bytes.TrimPrefix(data, []byte(byteOrderMark)), err
 }
 
 // trustedGenesis reads --genesis and, if pinned, holds it to the hash in --chain.

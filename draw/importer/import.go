@@ -72,10 +72,10 @@ func (a Answers) check() error {
 // Import reads a file for a game, which may be left empty. For a draw of numbers it is a file of bets.
 // Call it again with more answers until it has no doubts. It fails if no answer can help.
 func Import(source Source, answers Answers, game draw.Rules) (*Result, error) {
-	return importBy(false, source, answers, game)
+	return importBy(manner{}, source, answers, game)
 }
 
-func importBy(former bool, source Source, answers Answers, game draw.Rules) (*Result, error) {
+func importBy(by manner, source Source, answers Answers, game draw.Rules) (*Result, error) {
 	if err := answers.check(); err != nil {
 		return nil, err
 	} else if len(source.Data) > MaxBytes {
@@ -90,7 +90,7 @@ func importBy(former bool, source Source, answers Answers, game draw.Rules) (*Re
 	}
 	result.Reading = answers
 	r := &reading{
-		Answers: answers, Result: result, game: game, former: former,
+		Answers: answers, Result: result, game: game, manner: by,
 		keep: setOf(answers.Keep), drop: setOf(answers.Drop), joined: map[int]bool{}, disguised: map[int]bool{},
 	}
 	rows, isTable, err := r.rowsIn(source)
@@ -106,6 +106,9 @@ func importBy(former bool, source Source, answers Answers, game draw.Rules) (*Re
 	result.Layout.Source = result.cells
 	if isWorkbook(source.Data) {
 		result.Layout.Source = sourceOfWorkbook(source.Data)
+	}
+	if len(r.Doubts) == 0 {
+		result.Layout.Reading = r.statement()
 	}
 	return result, nil
 }
@@ -127,6 +130,9 @@ func (r *reading) read(rows []row, isTable bool) error {
 		if !hasRow(rows, number) {
 			return fmt.Errorf("row %d is empty, or past the end", number)
 		}
+	}
+	if r.stated {
+		r.keep = setOf(each(rows, func(w row) int { return w.number }))
 	}
 	if isOfBets(r.game) {
 		r.applyFormats(rows, func(int) bool { return true }, -1)

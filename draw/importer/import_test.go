@@ -38,6 +38,7 @@ type vector struct {
 	Plain   string      `json:"plain,omitempty"`
 	Root    string      `json:"root,omitempty"`
 	Source  beacon.Hash `json:"source,omitzero"`
+	Reading string      `json:"reading,omitempty"`
 }
 
 func outcome(r *Result) string {
@@ -92,6 +93,9 @@ func TestEachFileGivesItsRightResult(t *testing.T) {
 			v.Kept, v.Hidden = each(r.Kept, func(l LeftOut) []any { return []any{l.Kind, l.Row} }), r.Hidden
 			plan := planOf(r, game)
 			v.Root, v.Source = plan.Entrants.Root.String(), plan.Entrants.Source
+			if v.Reading = plan.Entrants.Reading; statedAlone(source, plan) == nil {
+				t.Errorf("%s: it does not give its list by %q", name, v.Reading)
+			}
 			if found, _ := Match(source, Answers{}, plan); found == nil || !found.IsBoundBy(plan) {
 				t.Errorf("%s: without its answers, it is not found to give its plan's list", name)
 			}

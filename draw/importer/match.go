@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 
@@ -17,35 +18,96 @@ func MayBeImported(plan *draw.Plan) bool {
 		return false
 	}
 	layout := plain
-	layout.Source = plan.Entrants.Source
+	layout.Source, layout.Reading = plan.Entrants.Source, plan.Entrants.Reading
 	return reflect.DeepEqual(plan.Entrants.Layout, layout) || isOfBets(plan.Rules)
 }
 
-// Match finds out how a file gives a plan's list, and returns nils if it does not. A plan does not hold its organiser's
-// answers, so it tries them, starting from those given. Anybody can add a row that some answer leaves out,
-// so a checker must also ask [Result.IsBoundBy].
-func Match(source Source, answers Answers, plan *draw.Plan) (*Result, *draw.List) {
+// What [Find] says of a file in which it does not find a plan's list.
+var (
+	ErrOtherFile  = errors.New("a name, a number of tickets or a row differs from the plan's list")
+	ErrCannotTell = errors.New("no way was found to read the plan's list from it, which does not show that it is false")
+)
+
+// Find reads a plan's list from the file that it was imported from, in the way that the plan states. If the plan does
+// not say, or the file has changed, it tries answers, starting from those given. It fails with [ErrOtherFile] only if
+// no answers could make the file one that the plan binds, and else with [ErrCannotTell].
+//
+// Anybody can add a row that some answer leaves out, so a checker must also ask [Result.IsBoundBy],
+// and show the reading.
+func Find(source Source, answers Answers, plan *draw.Plan) (*Result, *draw.List, error) {
 	if !MayBeImported(plan) {
-		return nil, nil
+		return nil, nil, ErrOtherFile
 	}
-	var found search
-	for _, s := range []search{{}, {rowByRow: true}, {rowByRow: true, former: true}} {
+	stated, usual, found := &search{says: parseStatement(plan.Entrants.Reading)}, &search{}, &search{}
+	for _, s := range []*search{stated, usual, {rowByRow: true}, {rowByRow: true, manner: manner{former: true}}} {
 		s.source, s.plan = source, plan
 		s.tries = max(leastTries, min(mostTries, mostBytes/(len(source.Data)+1)))
-		if !s.from(answers, false) && !s.fromColumns(answers) {
+		if (s == stated && !s.fromStatement()) || (s != stated && !s.from(answers, false) && !s.fromChoices(answers)) {
 			continue
 		} else if s.result.IsBoundBy(plan) {
-			return s.result, s.list
+			return s.result, s.list, nil
 		} else if found.result == nil {
 			found = s
 		}
 	}
-	return found.result, found.list
+	if found.result != nil {
+		return found.result, found.list, nil
+	} else if mayBeBound(stated, usual) {
+		return nil, nil, ErrCannotTell
+	}
+	return nil, nil, ErrOtherFile
 }
 
-// fromColumns tries those that the organiser may have chosen though nothing asked: one for the tickets, and one or two
-// for the name.
-func (s *search) fromColumns(answers Answers) bool {
+// Match is [Find] without the reason for a failure, so its nils do not show that a file is false.
+func Match(source Source, answers Answers, plan *draw.Plan) (*Result, *draw.List) {
+	found, list, _ := Find(source, answers, plan)
+	return found, list
+}
+
+// mayBeBound reports whether answers that two searches did not try could make their file one that its plan binds.
+func mayBeBound(stated, usual *search) bool {
+	source, planned := usual.source, usual.plan.Entrants
+	if len(source.Data) > MaxBytes {
+		return false
+	} else if isWorkbook(source.Data) { // whose bytes change whenever it is saved
+		return !stated.gaveList
+	}
+	// A file that holds only its list uses every column. Of so few, every choice has been tried.
+	isSettled := stated.gaveList ||
+		(usual.tries > 0 && (usual.columns <= 2 || (usual.columns == 3 && planned.Weight > planned.Count)))
+	encodings := []string{""}
+	if stated.says != nil && stated.says.Encoding != "" {
+		encodings = []string{stated.says.Encoding, "utf-8"}
+	}
+	for _, encoding := range encodings {
+		for _, separator := range append([]string{None}, separators...) {
+			r := &reading{Answers: Answers{Encoding: encoding, Separator: separator}, Result: new(Result)}
+			r.joined = map[int]bool{}
+			rows, _ := r.readText(source.Data, true) // a failure gives none
+			others := count(rows, func(w row) bool { return count(filter(w.cells, isFilled), isTitle) < w.filled() })
+			mayBeList := uint64(others) <= planned.Count && planned.Count <= uint64(len(rows))
+			if len(r.Doubts) > 0 || (mayBeList && !isSettled) || hashOf(rows, nil) == planned.Source {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// fromStatement lets the file have been saved again with another separator or encoding.
+func (s *search) fromStatement() bool {
+	if s.says == nil {
+		return false
+	}
+	s.stated = s.says.hasRows
+	resaved := s.says.Answers
+	resaved.Encoding, resaved.Separator = "", ""
+	return s.from(s.says.Answers, false) || s.from(resaved, false)
+}
+
+// fromChoices tries what the organiser may have chosen though nothing asked: a column for the tickets and one or two
+// for the name, or else a column of seeds, a separator, or no header.
+func (s *search) fromChoices(answers Answers) bool {
 	all := each(upTo(s.columns), answerFor)
 	for _, second := range append([]string{""}, all...) {
 		for _, name := range all {
@@ -60,13 +122,18 @@ func (s *search) fromColumns(answers Answers) bool {
 			}
 		}
 	}
-	return false
+	others := slices.Concat(each(all, func(column string) Answers { return Answers{Seed: column} }),
+		each(separators, func(sign string) Answers { return Answers{Separator: sign} }),
+		[]Answers{{Separator: None}, {Header: new(0)}})
+	return slices.ContainsFunc(others, func(chosen Answers) bool { return s.from(answers.With(chosen), false) })
 }
 
 type search struct {
+	manner
 	source         Source
 	plan           *draw.Plan
-	former         bool
+	says           *statement
+	gaveList       bool // some answers that were stated gave a list, be it the plan's or another
 	rowByRow       bool // or else the rows in doubt share one fate, so that a wrong column takes few tries
 	tries, columns int
 	result         *Result
@@ -80,10 +147,11 @@ func (s *search) from(answers Answers, mustBind bool) bool {
 		return false
 	}
 	s.tries--
-	found, err := importBy(s.former, s.source, answers, s.plan.Rules)
+	found, err := importBy(s.manner, s.source, answers, s.plan.Rules)
 	if err != nil {
 		return false
 	}
+	s.gaveList = s.gaveList || (s.stated && len(found.Doubts) == 0)
 	s.columns = max(s.columns, len(found.Columns))
 	if len(found.Doubts) > 0 {
 		isBet := slices.ContainsFunc(found.Doubts, func(d Doubt) bool { return d.Kind == "bet" })
@@ -104,7 +172,7 @@ func (s *search) from(answers Answers, mustBind bool) bool {
 // withoutEnds tries the first and last entrants that an organiser may have left out on being shown them.
 func (s *search) withoutEnds(answers Answers, found *Result) bool {
 	surplus := len(found.Entrants) - int(s.plan.Entrants.Count)
-	if s.former || surplus > 2*edge || s.plan.Entrants.Source == (beacon.Hash{}) {
+	if s.former || s.stated || surplus > 2*edge || s.plan.Entrants.Source == (beacon.Hash{}) {
 		return false
 	}
 	sorted := slices.SortedFunc(slices.Values(found.Entrants), byRow)
@@ -119,6 +187,8 @@ func (s *search) withoutEnds(answers Answers, found *Result) bool {
 func (s *search) waysOn(doubts []Doubt, answers Answers) []Answers {
 	ways := func(d Doubt) []Answers { return each(d.Options, func(o Option) Answers { return o.Answer }) }
 	switch general := slices.IndexFunc(doubts, func(d Doubt) bool { return !d.IsOfRow() || d.Kind == "end" }); {
+	case doubts[0].Kind == "sheet" && s.says != nil && s.says.sheet > 0:
+		return first(1, ways(doubts[0])[min(s.says.sheet-1, len(doubts[0].Options)):])
 	case general >= 0:
 		return ways(doubts[general])
 	case doubts[0].Kind == "header":

@@ -94,7 +94,7 @@ func TestAWorkbookThatWasSavedAgainIsNotCalledFalse(t *testing.T) {
 		if found, _ := Match(again, Answers{}, plan); found == nil || found.IsBoundBy(plan) {
 			t.Errorf("a workbook of %s must hold the list, and not pass", own.Description)
 		}
-		plan.Entrants.Source = own.cells // as an earlier release has it
+		plan.Entrants.Source, plan.Entrants.Reading = own.cells, "" // as an earlier release has it
 		other := Source{"a.xlsx", []byte(workbook("A", strings.NewReplacer("Cy", "Di", "T4", "T5").Replace(rows)))}
 		if found, _ := Match(other, Answers{}, plan); found != nil {
 			t.Errorf("a workbook of %s with other cells than its plan binds is not false", own.Description)

@@ -115,13 +115,20 @@ type reading struct {
 	*Result
 	game       draw.Rules
 	keep, drop map[int]bool
-	// former is for checking the plans of the first release that imported. It read cells as they are stored, judged
-	// columns by a sample, and asked less.
-	former    bool
+	manner
 	disguised map[int]bool // the rows whose name or tickets a format does not show as they count
 	joined    map[int]bool // the rows whose lines could be rows
 	grid                   // of a workbook
 	elsewhere []row        // those of a workbook's other sheets
+	sheets    []string     // the names of all that have text
+}
+
+// A manner is how a checker's import differs from an organiser's.
+type manner struct {
+	// former is for the plans of the first release that imported. It read cells as they are stored, judged
+	// columns by a sample, and asked less.
+	former bool
+	stated bool // every row counts that the answers do not drop
 }
 
 func (r *reading) ask(kind, text string, rows []int, options ...Option) {
@@ -136,7 +143,9 @@ func (r *reading) leave(w row, kind, why string) bool {
 
 // drops leaves a row out if the organiser has said so, or cannot see it and has yet to say.
 func (r *reading) drops(w row) bool {
-	if r.drop[w.number] {
+	if r.drop[w.number] && r.stated {
+		return !r.leave(w, "dropped", "the organiser left it out")
+	} else if r.drop[w.number] {
 		return !r.leave(w, "dropped", "you left it out")
 	}
 	if r.disguised[w.number] && !r.former {

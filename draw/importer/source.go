@@ -13,7 +13,7 @@ import (
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 )
 
-// IsBoundBy reports whether a plan binds all that a file holds, given that [Match] has found its list in it.
+// IsBoundBy reports whether a plan binds all that a file holds, given that [Find] has found its list in it.
 // If not, the file has been changed since, and must not be called the draw's.
 func (r *Result) IsBoundBy(plan *draw.Plan) bool {
 	source := plan.Entrants.Source
@@ -66,10 +66,14 @@ func (r *reading) hashCells(rows []row, leavesCellsOut bool) {
 	if r.stored != nil { // which no change to how cells are shown can alter
 		rows = r.stored
 	}
+	r.cells = hashOf(rows, r.elsewhere)
+}
+
+func hashOf(rows, elsewhere []row) beacon.Hash {
 	hash := sha256.New()
 	text := bufio.NewWriter(hash)
 	text.WriteString(curve.Domain + "source\x00")
-	for _, part := range [][]row{rows, r.elsewhere} {
+	for _, part := range [][]row{rows, elsewhere} {
 		for _, w := range part {
 			for _, cell := range w.cells { // a tidy cell has no tab or line break
 				text.WriteString(cell)
@@ -80,5 +84,5 @@ func (r *reading) hashCells(rows []row, leavesCellsOut bool) {
 		text.WriteByte('\n')
 	}
 	text.Flush()
-	hash.Sum(r.cells[:0])
+	return beacon.Hash(hash.Sum(nil))
 }

@@ -24,7 +24,10 @@ func (r *reading) readWorkbook(data []byte) (chosen []row, err error) {
 		}
 		if err != nil {
 			return nil, err
-		} else if len(rows) == 0 || (r.Sheet != "" && r.Sheet != t.name) {
+		} else if len(rows) > 0 {
+			r.sheets = append(r.sheets, t.name)
+		}
+		if len(rows) == 0 || (r.Sheet != "" && r.Sheet != t.name) {
 			r.elsewhere = append(r.elsewhere, g.stored...)
 			continue
 		} else if chosen == nil {

@@ -42,7 +42,18 @@ for (const [file, verify] of Object.entries(verifiers)) {
 
 test("no file of vectors goes untested", () => {
   const files = readdirSync(new URL("../../docs/vectors", import.meta.url)).filter((name) => name.endsWith(".json"));
-  const elsewhere = ["classes", "draws", "games", "imports", "lock", "receipt-lineage", "registry", "steps", "tickets"];
+  const elsewhere = [
+    "classes",
+    "draws",
+    "games",
+    "imports",
+    "lock",
+    "readings",
+    "receipt-lineage",
+    "registry",
+    "steps",
+    "tickets",
+  ];
   assert.deepEqual(files.sort(), [...Object.keys(verifiers), ...elsewhere].map((name) => `${name}.json`).sort());
 });
 

@@ -4,10 +4,20 @@ import test from "node:test";
 import { strFromU8, strToU8, unzipSync, zipSync } from "fflate";
 import { inspectEntry, List, proveAll } from "../dist/draw/index.js";
 import { layoutHash } from "../dist/draw/plan.js";
-import { importList, isBoundBy, Lotto, matchImport, MAX_BYTES, withAnswer } from "../dist/importer/index.js";
+import {
+  findImport,
+  importList,
+  isBoundBy,
+  Lotto,
+  matchImport,
+  MAX_BYTES,
+  withAnswer,
+} from "../dist/importer/index.js";
 import { knownBug } from "./known.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../docs/vectors/imports.json", import.meta.url)));
+
+const claimOf = (layout) => ({ layout: Buffer.from(layoutHash(layout)).toString("hex") });
 
 function rulesOf({ file, layout }, game) {
   const { count, weight, root } = new List(file, layout);
@@ -28,6 +38,7 @@ for (const {
   plain,
   root,
   source: hash,
+  reading,
 } of vectors) {
   test(`importing ${name}`, async () => {
     const source = { name, bytes: base64 ? Buffer.from(base64, "base64") : Buffer.from(text) };
@@ -41,8 +52,38 @@ for (const {
     const rules = rulesOf(got, game);
     assert.equal(rules.entrants.root, root);
     assert.equal(rules.entrants.source, hash);
+    assert.equal(rules.entrants.reading, reading);
     const found = await matchImport(source, rules);
     assert.ok(found && isBoundBy(found, rules), "without its answers, it is not found to give its plan's list");
+  });
+}
+
+const readings = JSON.parse(readFileSync(new URL("../../docs/vectors/readings.json", import.meta.url)));
+
+const verdictOn = (source, rules, by = rules) =>
+  findImport(source, rules, by).then(
+    (found) => (isBoundBy(found, by) ? "bound" : "unbound"),
+    ({ code }) => ({ invalid: "false", unknown: "unknown" })[code],
+  );
+
+for (const { name, base64, answers, game: rules, entrants, given } of readings) {
+  const game = rules.method ? rules : {};
+  test(`checking ${name}`, async () => {
+    const file = (base64) => ({ name, bytes: Buffer.from(base64, "base64") });
+    assert.deepEqual(rulesOf(await importList(file(base64), answers, game)).entrants, entrants);
+    const { count, weight, root } = entrants;
+    for (const { base64, stated, unstated } of given) {
+      for (const [reading, want] of [
+        [entrants.reading, stated],
+        [undefined, unstated],
+      ]) {
+        const planned = { ...entrants, reading };
+        assert.equal(await verdictOn(file(base64), { ...game, entrants: planned }), want, atob(base64));
+        // A claim may tell less than its plan, but never the opposite.
+        const byClaim = await verdictOn(file(base64), { ...game, entrants: { count, weight, root } }, claimOf(planned));
+        assert.ok([want, "unknown"].includes(byClaim), `by its claim it is ${byClaim}: ${atob(base64)}`);
+      }
+    }
   });
 }
 
@@ -79,8 +120,6 @@ test("a released plan is found in its file", async () => {
   }
 });
 
-const claimOf = (layout) => ({ layout: Buffer.from(layoutHash(layout)).toString("hex") });
-
 /** The plan of a workbook that holds only its list, and that file with a row hidden. */
 async function workbooks(answers) {
   const { name, base64 } = vectors.find(({ name }) => name === "a hidden row that counts.xlsx");
@@ -99,7 +138,7 @@ test("a workbook with a row hidden since does not pass, unless its plan is of an
   for (const by of [rules, claimOf(layout)]) assert.ok(await passes(own, by));
   assert.equal(await passes(hidden, rules), false);
   for (const source of [undefined, "ab".repeat(32)]) {
-    const earlier = { ...layout, source }; // with one, it binds some fuller file
+    const earlier = { ...layout, source, reading: undefined }; // with one, it binds some fuller file
     for (const by of [{ entrants: earlier }, claimOf(earlier)])
       assert.deepEqual([await passes(own, by), await passes(hidden, by)], [true, true]);
   }
@@ -117,7 +156,7 @@ test("a workbook that was saved again is not called false, though a row was left
   const { own, again, layout, rules, passes } = await workbooks({ drop: [4] });
   assert.deepEqual([await passes(own, rules), await passes(again, rules)], [true, false]);
   for (const source of [undefined, "ab".repeat(32)])
-    assert.equal(await matchImport(again, rules, { entrants: { ...layout, source } }), undefined);
+    assert.equal(await matchImport(again, rules, { entrants: { ...layout, source, reading: undefined } }), undefined);
 });
 
 test("cells that share a long text are refused", async () => {

@@ -127,7 +127,7 @@ export function findList({ layout: wanted, count, weight, root }: Claim, file: s
     if (toHex(layoutHash(layout)) === wanted) return checkList({ entrants: { ...layout, count, weight, root } }, file);
     if (++tried === MOST_LAYOUTS) break;
   }
-  // A layout with a source cannot be guessed, but its list is a plain one, and the root alone fixes every entry.
+  // A layout with a source or a reading cannot be guessed, but its list is a plain one, and the root alone fixes every entry.
   for (const layout of [PLAIN, { format: "text" }]) {
     try {
       return checkList({ entrants: { ...layout, count, weight, root } }, file);

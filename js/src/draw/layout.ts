@@ -20,6 +20,8 @@ export interface Layout {
   readonly weight_column?: string;
   /** A hash of the file that the list was imported from, if that holds more than the list. It plays no part in reading. */
   readonly source?: string;
+  /** How that file was imported, in words that the importer knows. It plays no part here either. */
+  readonly reading?: string;
 }
 
 export const WINDOWS_1252 = "windows-1252";
@@ -32,7 +34,15 @@ const SEPARATOR_NAMES = new Map([
 ]);
 
 /** Only the layout's own fields, in their order, and without the empty ones. */
-export function layoutOf({ format, encoding, separator, name_columns, weight_column, source }: Layout): Layout {
+export function layoutOf({
+  format,
+  encoding,
+  separator,
+  name_columns,
+  weight_column,
+  source,
+  reading,
+}: Layout): Layout {
   return Object.freeze({
     format,
     ...(encoding && { encoding }),
@@ -40,6 +50,7 @@ export function layoutOf({ format, encoding, separator, name_columns, weight_col
     ...(name_columns?.length && { name_columns: Object.freeze([...name_columns]) }),
     ...(weight_column && { weight_column }),
     ...(source && { source }),
+    ...(reading && { reading }),
   });
 }
 
@@ -47,17 +58,20 @@ export function layoutOf({ format, encoding, separator, name_columns, weight_col
 export const PLAIN: Layout = Object.freeze({ format: "csv", weight_column: "weight" });
 
 export function readAlike(...layouts: [Layout, Layout]): boolean {
-  const [one, other] = layouts.map((layout) => JSON.stringify(layoutOf({ ...layout, source: undefined })));
+  const [one, other] = layouts.map((layout) =>
+    JSON.stringify(layoutOf({ ...layout, source: undefined, reading: undefined })),
+  );
   return one === other;
 }
 
-export function checkLayout({ format, encoding, separator, name_columns = [], weight_column }: Layout): void {
+export function checkLayout({ format, encoding, separator, name_columns = [], weight_column, reading }: Layout): void {
   const titles = weight_column ? [...name_columns, weight_column] : name_columns;
   check(format === "text" || format === "csv", `the format ${quote(format)} is unknown`);
   check(!encoding || encoding === WINDOWS_1252, `a list that is not in UTF-8 must be in ${WINDOWS_1252}`);
   check(format === "csv" || (!separator && titles.length === 0), "a text list has no separator and no columns");
   check(SEPARATOR_NAMES.has(separator), "a separator other than the comma is a semicolon, a bar or a tab");
   check(name_columns.length <= 4, "a name is joined from at most 4 columns");
+  check(!reading || !unprintable(reading), "what it says of its file's reading is not printable");
   for (const title of titles) {
     check(!unprintable(title) && columnTitle(title) !== "", `${quote(title)} cannot be the title of a column`);
   }

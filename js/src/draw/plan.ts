@@ -117,11 +117,12 @@ export const planShape = object<Plan>(
         name_columns: filled(string),
         weight_column: given(string),
         source: givenHash,
+        reading: given(string),
         count: int,
         weight: int,
         root: hex(32),
       },
-      ["encoding", "separator", "name_columns", "weight_column", "source"],
+      ["encoding", "separator", "name_columns", "weight_column", "source", "reading"],
     ),
     range: object<Range>({ min: signed, max: signed, distinct: boolean }),
     drums: filled(object<Drum>({ count: int, min: signed, max: signed, distinct: boolean })),
@@ -253,7 +254,8 @@ export function planHash(plan: Plan): string {
 
 const rangeBytes = ({ min, max, distinct }: Range) => [u64(min), u64(max), u8(+distinct)];
 
-function layoutOptions({ encoding, separator, name_columns = [], weight_column, source }: Layout): Uint8Array[][] {
+function layoutOptions(layout: Layout): Uint8Array[][] {
+  const { encoding, separator, name_columns = [], weight_column, source, reading } = layout;
   const option = (key: string, value?: string) => (value ? [str(key), str(value)] : []);
   return [
     option("encoding", encoding),
@@ -261,6 +263,7 @@ function layoutOptions({ encoding, separator, name_columns = [], weight_column, 
     ...name_columns.map((title) => option("name_column", title)),
     option("weight_column", weight_column),
     source ? [str("source"), u32(32), fromHex(source)] : [],
+    option("reading", reading),
   ];
 }
 

@@ -17,6 +17,7 @@ import {
   type Source,
 } from "./reading.js";
 import { cellsHash, sourceOfWorkbook } from "./source.js";
+import { statementOf } from "./stated.js";
 import { MAX_BYTES, readText, textIn } from "./table.js";
 import { applyFormats, isWorkbook, noteUnseen, readSheet } from "./workbook.js";
 
@@ -63,7 +64,7 @@ function describe({ titles, names, tickets, seed }: Columns): string {
   );
 }
 
-function rowsIn(source: Source, r: Reading): { rows?: Row[]; isTable: boolean } {
+export function rowsIn(source: Source, r: Reading): { rows?: Row[]; isTable: boolean } {
   const size = typeof source === "string" ? source.length : source.bytes.length;
   check(size <= MAX_BYTES, "the file is larger than 128 MiB");
   if (typeof source !== "string" && isWorkbook(source.bytes))
@@ -86,9 +87,9 @@ export async function importList(source: Source, answers: Answers = {}, game: Ga
   return importBy(false, source, answers, game);
 }
 
-export function importBy(former: boolean, source: Source, answers: Answers, game: Game): Imported {
+export function importBy(former: boolean, source: Source, answers: Answers, game: Game, stated = false): Imported {
   const isBets = isOfBets(game);
-  const r = new Reading(isBets ? { ...answers, separator: NONE } : answers, game, former);
+  const r = new Reading(isBets ? { ...answers, separator: NONE } : answers, game, former, stated);
   const { rows, isTable } = rowsIn(source, r);
   check(!rows || rows.length > 0, "the list has no entrants");
   const missing = [...(answers.keep ?? []), ...(answers.drop ?? [])];
@@ -108,18 +109,21 @@ export function importBy(former: boolean, source: Source, answers: Answers, game
       : rows!.some(({ cells }) => i < cells.length);
   const cells = isSettled ? cellsHash(rows!, columns, r) : undefined;
   const isBook = typeof source !== "string" && isWorkbook(source.bytes);
+  const hidden = noteUnseen(r, isUsed); // after the hash, which the rows that it records must not change
+  r.leftOut.sort((a, b) => a.row - b.row);
   return {
     doubts: r.doubts,
     file: isSettled ? fileOf(entrants, isBets) : undefined,
     layout: layoutOf({
       ...(isBets ? { format: "text" } : PLAIN),
       source: isSettled && isBook ? sourceOfWorkbook(source.bytes) : cells,
+      reading: isSettled ? statementOf(r, isBets) : undefined,
     }),
     cells,
     entrants,
-    hidden: noteUnseen(r, isUsed), // after the hash, which the rows that it records must not change
+    hidden,
     kept: r.kept,
-    leftOut: r.leftOut.sort((a, b) => a.row - b.row),
+    leftOut: r.leftOut,
     columns: columns?.titles ?? [],
     reading: r.settled,
     description: columns ? describe(columns) : isBets ? "a bet on each row" : "",

@@ -2,7 +2,7 @@
 export { tidy } from "./cells.js";
 export { type Imported, importList } from "./import.js";
 export { Lotto, type PrizeClass, ticketOf } from "./lotto.js";
-export { isBoundBy, matchImport } from "./match.js";
+export { findImport, isBoundBy, matchImport } from "./match.js";
 export {
   type Answers,
   type Doubt,

@@ -3,18 +3,25 @@ import { toHex } from "../bytes.js";
 import { PLAIN, readAlike } from "../draw/layout.js";
 import { List } from "../draw/list.js";
 import { layoutHash, type Plan, type Rules } from "../draw/plan.js";
-import { TallyglassError } from "../errors.js";
+import { check, TallyglassError, unknown } from "../errors.js";
 import type { Claim } from "../registry/claim.js";
 import { EDGE } from "./edges.js";
-import { importBy, type Imported, isOfBets } from "./import.js";
-import { type Answers, NONE, type Source, withAnswer } from "./reading.js";
-import { isOfWorkbook } from "./source.js";
+import { importBy, type Imported, isOfBets, rowsIn } from "./import.js";
+import { type Answers, NONE, Reading, type Source, withAnswer } from "./reading.js";
+import { hashOf, isOfWorkbook } from "./source.js";
+import { parseStatement, SIMPLEST, type Statement } from "./stated.js";
+import { MAX_BYTES, SEPARATORS } from "./table.js";
+import { isTitle } from "./titles.js";
+import { isWorkbook } from "./workbook.js";
+
+const DIFFERS = "a name, a number of tickets or a row differs from the plan's list";
 
 /** The search ends after so many imports, or so many bytes in all, which take a few seconds. */
 const [MOST_TRIES, MOST_BYTES, LEAST_TRIES] = [3000, 30_000_000, 12];
 
 /** Every way to answer the first doubt. Rows in doubt are mostly all dropped or all kept, so those come first. */
-function* answersTo({ doubts }: Imported, { rest }: Answers, rowByRow: boolean): Generator<Answers> {
+function* answersTo({ doubts }: Imported, { rest }: Answers, rowByRow: boolean, sheet?: number): Generator<Answers> {
+  if (sheet && doubts[0].kind === "sheet") return yield* doubts[0].options.slice(sheet - 1, sheet).map((o) => o.answer);
   const ofRow = (i: number) => !!doubts[i].options[0].answer.drop;
   const general = doubts.find(({ kind }, i) => !ofRow(i) || kind === "end");
   if (!general && rest) return yield { drop: doubts.map(({ rows }) => rows[0]) }; // these cannot be kept
@@ -25,13 +32,19 @@ function* answersTo({ doubts }: Imported, { rest }: Answers, rowByRow: boolean):
   for (const { answer } of (general ?? doubts[0]).options) yield answer;
 }
 
-/** Columns that the organiser may have chosen, though nothing asked: one for the tickets, and one or two for the name. */
-function* choicesAmong({ columns }: Imported): Generator<Answers> {
-  const all = columns.map((_, i) => String(i + 1));
+/**
+ * What the organiser may have chosen, though nothing asked: a column for the tickets and one or two for the name, or else
+ * a column of seeds, a separator, or no header.
+ */
+function* choicesAmong(columns: number): Generator<Answers> {
+  const all = Array.from({ length: columns }, (_, i) => String(i + 1));
   const pairs = all.flatMap((first) => all.filter((second) => second !== first).map((second) => [first, second]));
   for (const names of [...all.map((column) => [column]), ...pairs]) {
     for (const tickets of [NONE, ...all]) if (!names.includes(tickets)) yield { names, tickets };
   }
+  yield* all.map((seed) => ({ seed }));
+  yield* [...SEPARATORS, NONE].map((separator) => ({ separator }));
+  yield { header: 0 };
 }
 
 /** The first and last entrants that an organiser may have left out on being shown them. */
@@ -49,68 +62,129 @@ const weightOf = (entrants: Imported["entrants"]) => entrants.reduce((sum, entra
 
 type Binder = Pick<Plan, "entrants"> | Pick<Claim, "layout">;
 
-function searchBy(
-  { former = false, rowByRow = false },
-  source: Source,
-  rules: Rules,
-  by: Binder,
-): Imported | undefined {
-  const planned = rules.entrants!;
-  const size = typeof source === "string" ? source.length : source.bytes.length;
-  let tries = Math.max(LEAST_TRIES, Math.min(MOST_TRIES, Math.floor(MOST_BYTES / (size + 1))));
-  let first: Imported | undefined;
-  // With `mustBind`, the answers leave out a row that may have been added since, so other cells will not do.
-  const search = (answers: Answers, mustBind: boolean): Imported | undefined => {
-    if (tries-- <= 0) return undefined;
-    let found: Imported;
-    try {
-      found = importBy(former, source, answers, rules);
-    } catch (error) {
-      if (error instanceof TallyglassError) return undefined;
-      throw error;
+const sizeOf = (source: Source) => (typeof source === "string" ? source : source.bytes).length;
+
+/** Gives nothing if the work is refused. */
+function unlessRefused<T>(work: () => T): T | undefined {
+  try {
+    return work();
+  } catch (error) {
+    if (!(error instanceof TallyglassError)) throw error;
+  }
+}
+
+class Search {
+  tries: number;
+  /** The most that any answers gave. */
+  columns = 0;
+  /** Some answers that were stated gave a list, be it the plan's or another. */
+  gaveList = false;
+
+  constructor(
+    readonly source: Source,
+    readonly rules: Rules,
+    readonly by: Binder,
+    readonly way: { former?: boolean; rowByRow?: boolean; says?: Statement },
+  ) {
+    this.tries = Math.max(LEAST_TRIES, Math.min(MOST_TRIES, Math.floor(MOST_BYTES / (sizeOf(source) + 1))));
+  }
+
+  run(): Imported | undefined {
+    const { answers } = this.way.says ?? {};
+    // The file may have been saved again with another separator or encoding.
+    if (answers) return this.from(answers) ?? this.from({ ...answers, encoding: undefined, separator: undefined });
+    let matched = this.from({});
+    for (const choice of choicesAmong(this.columns)) {
+      if (matched || this.tries <= 0) break;
+      matched = this.from(choice);
     }
-    if (!first?.columns.length) first = found;
-    const { file, entrants, doubts, layout } = found;
-    if (file && (former || entrants.length <= planned.count)) {
+    return matched;
+  }
+
+  /** With `mustBind`, the answers leave out a row that may have been added since, so other cells will not do. */
+  from(answers: Answers, mustBind = false): Imported | undefined {
+    const { source, rules, by } = this;
+    const [{ former = false, rowByRow = false, says }, planned] = [this.way, rules.entrants!];
+    if (this.tries <= 0) return undefined;
+    this.tries--;
+    const found = unlessRefused(() => importBy(former, source, answers, rules, says?.hasRows));
+    if (!found) return undefined;
+    const { file, entrants, doubts, layout, columns } = found;
+    this.columns = Math.max(this.columns, columns.length);
+    this.gaveList ||= !!file && !!says?.hasRows;
+    if (file && (former || says?.hasRows || entrants.length <= planned.count)) {
       const isAlike = weightOf(entrants) === planned.weight && (!mustBind || mayHaveCellsOf(found, by));
       return isAlike && new List(file, layout).root === planned.root ? found : undefined;
     }
     const isOfBet = doubts[0]?.kind !== "header" && doubts.some(({ kind }) => kind === "bet");
-    for (const more of file ? endsOf(found, planned) : answersTo(found, answers, rowByRow)) {
+    for (const more of file ? endsOf(found, planned) : answersTo(found, answers, rowByRow, says?.sheet)) {
       const drops = (!!file || isOfBet) && (more.rest === "drop" || !!more.drop);
-      const matched = search(withAnswer(answers, more), mustBind || drops);
+      const matched = this.from(withAnswer(answers, more), mustBind || drops);
       if (matched) return matched;
     }
-  };
-  let matched = search({}, false);
-  for (const choice of first ? choicesAmong(first) : []) {
-    if (matched || tries <= 0) break;
-    matched = search(choice, false);
   }
-  return matched;
+}
+
+/** Whether answers that these searches did not try could make their file one that its plan binds. */
+function mayBeBound(usual: Search, stated = usual): boolean {
+  const [{ source, rules, by, tries, columns }, { gaveList, way }] = [usual, stated];
+  const { count, weight } = rules.entrants!;
+  if ("layout" in by) return true; // a claim does not show what else it binds
+  if (sizeOf(source) > MAX_BYTES) return false;
+  if (typeof source !== "string" && isWorkbook(source.bytes)) return !gaveList; // each saving changes its bytes
+  // A file that holds only its list uses every column. Of so few, every choice has been tried.
+  const isSettled = gaveList || (tries > 0 && columns <= (weight > count ? 3 : 2));
+  const named = way.says?.answers.encoding;
+  return (named ? [named, "utf-8"] : [undefined]).some((encoding) =>
+    [NONE, ...SEPARATORS].some((separator) => {
+      const r = new Reading({ encoding, separator }, {}, false);
+      const rows = unlessRefused(() => rowsIn(source, r).rows) ?? [];
+      const others = rows.filter(({ cells }) => !cells.filter(Boolean).every(isTitle)).length;
+      const mayBeList = others <= count && count <= rows.length;
+      return r.doubts.length > 0 || (mayBeList && !isSettled) || by.entrants!.source === hashOf(rows, []);
+    }),
+  );
 }
 
 /**
- * A plan does not hold its organiser's answers, so this tries them. Anybody can add a row that some answer leaves out,
- * so a checker must also ask `isBoundBy`. It gives nothing for a plan of a file that was not imported. If the rules
- * come from a claim, give that too.
+ * Reads a plan's list from the file that it was imported from, in the way that the plan states. If the plan does not
+ * say, or the file has changed, it tries answers. It fails as `invalid` only if no answers could make the file one that
+ * the plan binds, and else as `unknown`. If the rules come from a claim, give that too.
+ *
+ * Anybody can add a row that some answer leaves out, so a checker must also ask `isBoundBy`, and show the reading.
  */
-export async function matchImport(source: Source, rules: Rules, by = rules as Binder): Promise<Imported | undefined> {
-  const { entrants: planned } = rules;
-  const isPlain = planned && (!("format" in planned) || readAlike(planned as never, PLAIN));
-  if (!planned || !(isPlain || isOfBets(rules))) return undefined;
-  let unbound: Imported | undefined;
+export async function findImport(source: Source, rules: Rules, by = rules as Binder): Promise<Imported> {
+  check(mayBeImported(rules), DIFFERS);
+  by = ("layout" in by && simplePlanOf(rules, by)) || by;
+  const says = parseStatement("entrants" in by ? by.entrants?.reading : undefined);
   // At first the rows in doubt share one fate, so that a wrong column takes few tries.
-  for (const way of [{}, { rowByRow: true }, { rowByRow: true, former: true }]) {
-    const found = searchBy(way, source, rules, by);
+  const ways = [...(says ? [{ says }] : []), {}, { rowByRow: true }, { rowByRow: true, former: true }];
+  const searches = ways.map((way) => new Search(source, rules, by, way));
+  let unbound: Imported | undefined;
+  for (const search of searches) {
+    const found = search.run();
     if (found && isBoundBy(found, by)) return found;
     unbound ??= found;
   }
-  return unbound;
+  if (unbound) return unbound;
+  check(mayBeBound(searches[says ? 1 : 0], searches[0]), DIFFERS);
+  throw unknown("no way was found to read the plan's list from it, which does not show that it is false");
+}
+
+/** It is `findImport` without the reason for a failure, so giving nothing does not show that a file is false. */
+export const matchImport = (source: Source, rules: Rules, by?: Binder): Promise<Imported | undefined> =>
+  findImport(source, rules, by).catch((error) =>
+    error instanceof TallyglassError ? undefined : Promise.reject(error),
+  );
+
+/** Whether a plan's list may have been imported from some other file. The rules of a claim do not say. */
+export function mayBeImported(rules: Rules): boolean {
+  const { entrants } = rules;
+  return !!entrants && (isOfBets(rules) || !("format" in entrants) || readAlike(entrants as never, PLAIN));
 }
 
 /**
- * Whether a plan or a claim binds all that a file holds, given that `matchImport` has found its list in it. If not, the
+ * Whether a plan or a claim binds all that a file holds, given that `findImport` has found its list in it. If not, the
  * file has been changed since, and must not be called the draw's.
  */
 export function isBoundBy({ layout, cells }: Imported, by: Pick<Plan, "entrants"> | Pick<Claim, "layout">): boolean {
@@ -121,7 +195,19 @@ export function isBoundBy({ layout, cells }: Imported, by: Pick<Plan, "entrants"
 }
 
 const binds = (by: Binder, layout: Imported["layout"]) =>
-  "layout" in by ? toHex(layoutHash(layout)) === by.layout : layout.source === by.entrants?.source;
+  "layout" in by
+    ? [layout.reading, undefined].some((reading) => toHex(layoutHash({ ...layout, reading })) === by.layout)
+    : layout.source === by.entrants?.source;
+
+/** What a claim's plan says of its list, if that was imported from a file so simple that the layout can be guessed. */
+export function simplePlanOf(rules: Rules, claim: Pick<Claim, "layout">): Pick<Plan, "entrants"> | undefined {
+  const layouts = [undefined, ...SIMPLEST].map((reading) => ({
+    ...(isOfBets(rules) ? { format: "text" } : PLAIN),
+    reading,
+  }));
+  const layout = layouts.find((layout) => toHex(layoutHash(layout)) === claim.layout);
+  return layout && { entrants: { ...layout, ...rules.entrants! } };
+}
 
 /** Always true if a plan binds a workbook's bytes, since those change whenever it is saved. */
 const mayHaveCellsOf = (found: Imported, by: Binder) =>

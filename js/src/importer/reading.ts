@@ -95,6 +95,8 @@ export class Reading {
   readonly disguised = new Set<number>();
   /** The rows of a workbook's other sheets. */
   elsewhere: Row[] = [];
+  /** The names of all its sheets that have text. */
+  sheets: string[] = [];
   readonly #keep: Set<number>;
   readonly #drop: Set<number>;
 
@@ -106,6 +108,8 @@ export class Reading {
      * columns by a sample, and asked less.
      */
     readonly former: boolean,
+    /** Every row counts that the answers do not drop. */
+    readonly stated = false,
   ) {
     this.settled = { ...answers };
     [this.#keep, this.#drop] = [new Set(answers.keep), new Set(answers.drop)];
@@ -121,7 +125,7 @@ export class Reading {
   }
 
   isKept(row: Row): boolean {
-    return this.#keep.has(row.number);
+    return this.stated || this.#keep.has(row.number);
   }
 
   isDropped(row: Row): boolean {
@@ -130,7 +134,8 @@ export class Reading {
 
   /** Leaves the row out if the organiser has said so, or cannot see it and has yet to say. */
   drops(row: Row): boolean {
-    if (this.#drop.has(row.number)) return !this.leave(row, "dropped", "you left it out");
+    if (this.#drop.has(row.number))
+      return !this.leave(row, "dropped", `${this.stated ? "the organiser" : "you"} left it out`);
     if (this.disguised.has(row.number) && !this.former)
       return !this.admits(row, "hidden", "a format disguises it", "it counts as it is stored");
     return this.looks.hiddenRows.has(row.number) && !this.admits(row, "hidden", "the workbook hides it", "it counts");

@@ -26,8 +26,12 @@ const leavesCellsOut = ({ body, names, tickets, seed }: Columns) =>
  */
 export function cellsHash(rows: Row[], columns: Columns | undefined, r: Reading): string | undefined {
   if (!(columns && leavesCellsOut(columns)) && r.elsewhere.length === 0 && r.leftOut.every(isSyntax)) return undefined;
+  // No change to how cells are shown can alter those that are stored.
+  return hashOf(r.grid?.stored ?? rows, r.elsewhere);
+}
+
+export function hashOf(rows: Row[], elsewhere: Row[]): string {
   // A tidy cell has no tab or line break.
   const bytesOf = (part: Row[]) => utf8(part.map(({ cells }) => `${cells.join("\t")}\t\n`).join("") + "\n");
-  // No change to how cells are shown can alter those that are stored.
-  return toHex(hash("source", bytesOf(r.grid?.stored ?? rows), bytesOf(r.elsewhere)));
+  return toHex(hash("source", bytesOf(rows), bytesOf(elsewhere)));
 }

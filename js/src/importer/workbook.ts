@@ -27,6 +27,7 @@ export function readSheet(bytes: Uint8Array, r: Reading): Row[] | undefined {
     return undefined;
   }
   const [grid] = sheets;
+  r.sheets = read.filter((other) => rowsOf(other).length > 0).map(({ name }) => name);
   [r.settled.sheet, r.grid, r.looks] = [grid.name, grid, grid.looks];
   r.elsewhere = read.flatMap((other) => (other === grid ? [] : other.stored));
   return rowsOf(grid);
