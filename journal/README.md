@@ -122,6 +122,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Rigged draws that looked fair](rigged-draws.md) (version 2)
 - [Real lists, real games and private lists](real-lists.md)
 - [Importing a list is a step of its own](importing-lists.md)
+- [Saying how a file was read](saying-how-a-file-was-read.md), and verdicts that depend on no order
 - [Reading what people see](reading-what-people-see.md)
 - [Running a lotto](running-a-lotto.md)
 - [Ten million entrants](ten-million-entrants.md)
@@ -741,6 +742,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [VS1](bugs/VS1-only-mirror-knows-of-later-blocks.md) | Restored members voted though their only mirror knew of later blocks | fixed | a tester |
 | [VS2](bugs/VS2-withdrawn-line-is-never-tried.md) | A restored line of `peers.json` overruled for good if it had once answered | fixed | a tester |
 | [UP6](bugs/UP6-registering-outlasts-five-blocks.md) | On a small beacon, registering can take over five blocks | open | a tester |
+| [PH1](bugs/PH1-true-file-is-red.md) | The organiser's own file was called false | fixed | a tester |
+| [PH2](bugs/PH2-last-receipt-wins.md) | An item of a sample's extension "was not drawn" | fixed | a tester |
+| [PH3](bugs/PH3-earlier-draw-stays-behind.md) | A true draw was red after another had been checked | fixed | a tester |
+| [PH8](bugs/PH8-changed-name-gets-a-wrong-reason.md) | A changed name was blamed on a header or a carriage return | fixed | a tester |
+| [PH9](bugs/PH9-named-link-names-nobody.md) | The link with the winners' names showed none | fixed in part | a tester |
+| [PH11](bugs/PH11-second-draw-skips-the-warning.md) | No warning came of more winners than entrants | fixed | a tester |
+| [PH12](bugs/PH12-every-proof-is-not-marked-private.md) | A file with every private name was named like the one to publish | fixed | a tester |
+| [PH13](bugs/PH13-full-stop-and-byte-order-mark.md) | A true link or receipt was called damaged | fixed | a tester |
 | [WL1](bugs/WL1-every-listed-mirror-emptied.md) | Restored members fork if every mirror that they list was emptied too | fixed | a tester |
 | [ZC1](bugs/ZC1-slow-mirror-lifts-the-guard.md) | A mirror with a slow clock lets restored members fork | fixed | a tester |
 | [ZC2](bugs/ZC2-fast-clock-stops-following.md) | After a mirror's clock was briefly fast, restarted members do not vote | fixed | a tester |

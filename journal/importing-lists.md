@@ -23,6 +23,8 @@ Known titles still exist, but they only *settle* a question. An unknown word giv
 | The plan records the answers. | No search. | A new field, which every released checker refuses, and the importer becomes a rule for ever. |
 | **The tools try the answers until the root matches.** | No change of format. The root is the only judge. | A budget: 3,000 imports or 30 MB, and at least 12. Past it, the flags or the plain list are needed. |
 
+Plans have since come to [record the answers](saying-how-a-file-was-read.md) after all.
+
 A search must not soften an old plan, whose changed file has always been refused. So it runs only for the layout that the importer writes, which spells out `weight_column`.
 A bet is never searched away, or a winning bet could be added to a file unnoticed. A file that is plain already is bound as before, other columns included.
 Of any other file, they are [bound by a hash](#binding-what-is-left-out). Carrying them into the plain list would have published people's addresses.

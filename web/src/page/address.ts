@@ -31,7 +31,8 @@ export const isAtDraw = () => DRAW_PATH.test(location.pathname);
 /** Reads an ID or a link, or throws an error that says what is wrong with it. */
 export function readAddress(text: string): Address {
   if (!text.includes("/")) return { id: readId(text), fragment: "" };
-  const { pathname, hash } = new URL(text.trim(), "https://mirror.invalid");
+  // The sentence that a link stood in may have left its punctuation.
+  const { pathname, hash } = new URL(text.trim().replace(/[.,;:!?)]+$/, ""), "https://mirror.invalid");
   const last = DRAW_PATH.exec(pathname.replace(/\/$/, ""))?.[1];
   if (!last) throw new Error("this link is not a draw’s, which has /d/ and then the ID");
   return { id: readId(new URLSearchParams(`id=${last}`).get("id")!), fragment: hash.startsWith("#plan=") ? hash : "" };

@@ -15,7 +15,18 @@ import { clearRecord, writeRecord } from "./record.js";
 import { rowsOnPaper, rowsOnScreen } from "./questions.js";
 import { result } from "./result.js";
 import { otherDraws } from "./ticket.js";
-import { addFiles, clearFiles, failedFile, files, finish, makeWay, showFiles, startTray } from "./tray.js";
+import {
+  addFiles,
+  clearFiles,
+  failedFile,
+  files,
+  finish,
+  putFinishedAway,
+  settledBy,
+  showFiles,
+  startTray,
+  successors,
+} from "./tray.js";
 import { details, type Knowledge, verdict } from "./verdict.js";
 import { Verifier } from "./verifier.js";
 import { hasBets, sentence } from "./words.js";
@@ -116,7 +127,7 @@ function show(): void {
       ? report.due
       : undefined,
   );
-  const published = open ?? readPublished(byId<HTMLTextAreaElement>("published").value);
+  const published: Knowledge["published"] = open ?? readPublished(byId<HTMLTextAreaElement>("published").value);
   // A mirror that served this page is trusted with its code already. One that a saved copy merely asks is not.
   const chainSource = beacon.trusted ? "reader" : fromDisk ? "mirror" : "site";
   const soonest = open && beacon.info && earliestDraw(beacon.info, open.id, report.plan?.registration?.wait);
@@ -129,7 +140,7 @@ function show(): void {
   });
   showFiles(report);
   const [refused, fair] = [tone === "bad" || !!report.failed, tone === "good"];
-  if (!refused) finish(report);
+  if (!refused) finish(report, published.id ?? published.hash);
   const drawn = refused ? [] : result(report);
   const placed = refused
     ? []
@@ -243,8 +254,14 @@ async function examineFiles(): Promise<void> {
     remembered(trustedChain()),
     info && beacon.url,
   );
-  if (makeWay(report)) return examine();
-  show();
+  const next = successors(report);
+  if (next.length === 0) return show();
+  // An ID that has served goes with its draw, once another draw's sound receipt has come.
+  const box = byId<HTMLTextAreaElement>("published");
+  const { id, hash } = readPublished(box.value);
+  if (settledBy() && (id ?? hash) === settledBy() && next.some(({ kind }) => kind === "receipt")) box.value = "";
+  putFinishedAway();
+  return examine();
 }
 
 async function examine(): Promise<void> {
@@ -279,6 +296,7 @@ function openDraw(address?: Address): void {
   for (const box of BOXES) fill(byId(`${box}-trouble`));
   examine();
   if (!open) return placeInputs("wait");
+  for (const box of BOXES) byId<HTMLTextAreaElement>(box).value = ""; // or the ID would count for the next draw too
   introduce(open);
   byId("draw-title").focus();
   document.body.scrollIntoView();
@@ -299,7 +317,10 @@ function lookUpAlone(): void {
   goTo({ id: open!.id, fragment: "" });
 }
 
-/** Takes what was typed into a box. A receipt that is loaded stays, and is held to what the mirror gives for the ID. */
+/**
+ * Takes what was typed into a box. A receipt that is loaded stays, and is held to what the mirror gives for the ID, unless
+ * the reader has settled it by an ID of its own.
+ */
 function lookUp(typed: string, trouble: HTMLElement): void {
   const { id, hash, unclear } = readPublished(typed);
   const needsFiles = hash && (!!open || files.length === 0);
@@ -311,6 +332,7 @@ function lookUp(typed: string, trouble: HTMLElement): void {
   const next = readAddress(typed);
   if (id === open?.id && !next.fragment) return void fill(trouble, notice("plain", "That is the ID of this draw"));
   if (open && id !== open.id) clearFiles();
+  if (settledBy() && id !== settledBy() && id !== report?.id) putFinishedAway();
   goTo(next);
 }
 

@@ -36,7 +36,7 @@ export function fileNames(id: string, plan?: Plan, format = plan?.entrants?.form
     linkWithoutNames: `${name}-link-without-names.txt`,
     privateList: plan?.drums ? `${name}-bets.txt` : `${name}-list-keep-private.${ending}`,
     announced: `${name}-announced.json`,
-    entries: `${name}-proofs-of-entry.jsonl`,
+    entries: `${name}-proofs-of-entry${plan?.drums ? "" : "-keep-private"}.jsonl`,
     classes: `${name}-bets-by-class.csv`,
     entry: `${name}-proof-of-entry.json`,
     plan: `${name}-plan.json`,

@@ -24,8 +24,11 @@ let isDeferred = false;
 /** A plan is being made, which cannot be given up. */
 let busy = false;
 
-/** The import whose count and ends the organiser has confirmed. */
-let confirmed: typeof loaded;
+/** The import whose count and ends the organiser has confirmed, and how many places they knew would stay empty. */
+let confirmed: { list: typeof loaded; empty: number } | undefined;
+
+const places = () => (input("method").value === "winners" ? +input("count").value + +input("alternates").value : 0);
+const emptyPlaces = () => Math.max(0, places() - loaded!.reading.count);
 
 /** Another import would end the worker that holds the list. */
 function setBusy(now: boolean): void {
@@ -66,14 +69,13 @@ function askAboutTwin(): void {
 }
 
 function askAboutList(): void {
-  const places = input("method").value === "winners" ? +input("count").value + +input("alternates").value : 0;
-  const shown = loaded;
+  const shown = { list: loaded, empty: emptyPlaces() };
   const goOn = () => {
     confirmed = shown;
     byId("register").focus({ preventScroll: true });
     submit();
   };
-  say(confirmation(places, goOn));
+  say(confirmation(places(), goOn));
   byId("planning").scrollIntoView({ block: "nearest" });
 }
 
@@ -160,7 +162,7 @@ function submit(twinIsMeant = false): void {
     byId("asked").focus();
     return void say(notice("warn", "First answer the questions about your list", "It cannot be mended afterwards."));
   }
-  if (loaded && confirmed !== loaded) return askAboutList();
+  if (loaded && (confirmed?.list !== loaded || emptyPlaces() > confirmed.empty)) return askAboutList();
   say(notice("busy", "Making the plan…"));
   makeDraw(url, twinIsMeant).catch(({ message }) => say(notice("bad", "This plan cannot be made", sentence(message))));
 }

@@ -5,8 +5,11 @@ import { byId, type Child, el, fill, name } from "./dom.js";
 
 export let files: File[] = [];
 
-/** The last draw in whose files nothing was false. They make way for another draw's, and no other file does. */
-let finished: { plan: string; files: File[] } | undefined;
+/**
+ * The last draw in whose files nothing was false. They make way for another draw's, and no other file does. `settledBy`
+ * is the ID or the hash by which the reader has had its whole result.
+ */
+let finished: { plan: string; files: File[]; settledBy?: string } | undefined;
 let putAway: File[] = [];
 let announce: () => void;
 
@@ -60,17 +63,24 @@ export function clearFiles(): void {
 }
 
 /** Notes that nothing in a report is false. */
-export function finish({ hash }: Report): void {
-  if (hash) finished = { plan: hash, files };
+export function finish({ hash, id, result }: Report, published?: string): void {
+  const earlier = finished?.plan === hash ? finished?.settledBy : undefined;
+  const isSettled = result && published && [id, hash].includes(published);
+  if (hash) finished = { plan: hash, files, settledBy: isSettled ? published : earlier };
 }
 
-/** Puts a finished draw's files away if a document of another has come, and says whether it did. */
-export function makeWay(report: Report): boolean {
-  const isOld = (file: File) => finished?.files.includes(file);
+export const settledBy = () => finished?.settledBy;
+
+const isOld = (file: File) => finished?.files.includes(file);
+
+export function putFinishedAway(): void {
+  [files, putAway, finished] = [files.filter((file) => !isOld(file)), files.filter(isOld), undefined];
+}
+
+/** The documents of another draw that have come since one was finished. */
+export function successors(report: Report): Standing[] {
   const isOther = ({ plan }: Standing, i: number) => plan && plan !== finished?.plan && !isOld(files[i]);
-  if (!files.some(isOld) || !report.files.some(isOther)) return false;
-  [files, putAway] = [files.filter((file) => !isOld(file)), files.filter(isOld)];
-  return true;
+  return files.some(isOld) ? report.files.filter(isOther) : [];
 }
 
 function acceptDrops(): void {

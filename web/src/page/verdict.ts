@@ -1,4 +1,6 @@
 // A report in plain words: what is proved, what is false, and what only the reader can settle.
+import type { Answers } from "../../../js/src/importer/index.js";
+import { isTitle } from "../../../js/src/importer/titles.js";
 import type { Report } from "../worker/report.js";
 import { closingOf } from "./address.js";
 import { now } from "./beacon.js";
@@ -46,7 +48,7 @@ function isPublished({ kind, id, hash }: Report, { published }: Knowledge): bool
 function failureTitle({ kind, failed, hidden, files }: Report): string {
   const { step, code } = failed!;
   const refused = files.find(({ state }) => state === "failed");
-  if (!isLookedUp(kind) && step === "document" && refused?.plan) return "These files cannot all be right";
+  if (!isLookedUp(kind) && step === "document" && (!refused || refused.plan)) return "These files cannot all be right";
   if (step === "list") return "This is not the list of a valid draw with this plan";
   // No hash fixes a salt, so a true result fails too beside a file of proofs that has been changed.
   if (step === "result" && hidden) return "Either the result or the file of proofs is false";
@@ -117,7 +119,8 @@ function doubt(report: Report): Headline | undefined {
     const why =
       " holds the draw’s list, but its other rows, columns or sheets are not those that the plan fixed, " +
       "or it is a workbook that was saved again. ";
-    const advice = "Anybody could have changed it. Remove the file, and check with the plain list.";
+    const orPlan = report.plan ? "" : " Or add the draw’s plan, which says how its file was read.";
+    const advice = `Anybody could have changed it. Remove the file, and check with the plain list.${orPlan}`;
     return ["warn", "Your file may have more on it than the draw’s list", name(report.unbound), why, advice];
   }
 }
@@ -128,7 +131,11 @@ function checksOut(report: Report): Headline {
   const condition = report.id
     ? `This ${what} can have no other result. It is your draw if you had the ${what} before its closing time, ${closes(report)}.`
     : `That holds if the hash that you gave, and no other, was published before ${moment(report.due!)}.`;
-  const leftOut = fatesOfRows(report.imported ?? []).out.filter(({ kind }) => kind !== "header");
+  const { out } = fatesOfRows(report.imported ?? []);
+  const leftOut = out.filter(({ kind }) => kind !== "header");
+  // The organiser says which row has the titles, and could so leave an entrant out.
+  const header = out.find(({ kind, text }) => kind === "header" && !text.split(" | ").every(isTitle));
+  const titles = header && ` It took row ${number(header.row)} of your file for the columns’ titles, as shown below.`;
   const rows =
     leftOut.length > 0 && el("b", ` The draw left out ${counted(leftOut.length, "row")} of your file, as shown below.`);
   const hidden = (report.imported ?? []).flatMap(({ hidden }) => hidden);
@@ -143,6 +150,7 @@ function checksOut(report: Report): Headline {
       " One that first appeared later proves nothing.",
       sizes,
       rows,
+      titles,
       unseen,
     ]
   );
@@ -219,7 +227,8 @@ function ofId(report: Report, known: Knowledge): Headline {
   if (needsList && entrant?.places) {
     const fates = report.entrants!.flatMap((entrant) => [name(entrant.name), ...fate(report, entrant), " "]);
     const rest = ` That holds if you had the ID before its closing time, ${closes(report)}. Only the ${file} shows the other entries.`;
-    return [open ? "warn" : "plain", el("span", ...fates), "Your proof of entry shows this.", rest, open && ` ${open}`];
+    const by = report.files.length > 0 ? "Your proof of entry shows this." : "The link’s proofs of entry show this.";
+    return [open ? "warn" : "plain", el("span", ...fates), by, rest, open && ` ${open}`];
   }
   if (needsList && entrant) {
     const why = result
@@ -247,6 +256,14 @@ const VALUE_STEPS: Record<Knowledge["chainSource"], Step> = {
   mirror: ["warn", "The value is from the draw’s round of a beacon that only the mirror vouches for."],
 };
 
+function otherChoices({ sheet, encoding, decimal }: Answers): string {
+  return [
+    sheet && ` Only the sheet “${sheet}” counts.`,
+    encoding && ` Its text is taken to be in ${encoding}.`,
+    decimal && ` Its decimal mark is taken to be “${decimal}”.`,
+  ].join("");
+}
+
 /** Where a list may not mean what its reader takes it to. */
 function listNotes({
   readAs,
@@ -266,7 +283,7 @@ function listNotes({
   if (imported) {
     return imported.map((read) => [
       "plain",
-      name(`Your file gives that list when it is read with ${read.description}.`),
+      name(`Your file gives that list when it is read with ${read.description}.${otherChoices(read.reading)}`),
       !unbound && " The plan fixes the rest of it too.",
       fatesOfRows([read]).out.length > 0 && " The rows that it leaves out are given below.",
     ]);

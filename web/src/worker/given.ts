@@ -1,9 +1,9 @@
 // Everything that came with a draw: the reader's files, and the parts of a link. Each piece is held to one plan, and
 // none takes another's place, so a verdict speaks for them all.
 import * as draw from "../../../js/src/draw/index.js";
-import { readAlike } from "../../../js/src/draw/layout.js";
-import { check, invalid, unknown } from "../../../js/src/errors.js";
-import { isBoundBy, matchImport } from "../../../js/src/importer/index.js";
+import { hasByteOrderMark, readAlike } from "../../../js/src/draw/layout.js";
+import { check, hasCode, invalid, unknown } from "../../../js/src/errors.js";
+import { findImport, isBoundBy, mayBeImported, simplePlanOf } from "../../../js/src/importer/match.js";
 import { keepResult, type Report, verified } from "./report.js";
 
 export type Kind = "receipt" | "plan" | "proof" | "proofs" | "list" | "ticket" | "tickets" | "bundle";
@@ -87,7 +87,14 @@ export const pieceOf = (bytes: Uint8Array, kind = kindOf(bytes, "")): Piece => (
   standing: { kind, state: "open" },
 });
 
-/** Reads the reader's files, and gives each its standing in the report. */
+/** An order that depends only on what the files are. */
+function byContent(a: Piece, b: Piece): number {
+  if (a.bytes.length !== b.bytes.length) return a.bytes.length - b.bytes.length;
+  const at = a.bytes.findIndex((byte, i) => byte !== b.bytes[i]);
+  return at >= 0 ? a.bytes[at] - b.bytes[at] : +(a.name! > b.name!) - +(a.name! < b.name!);
+}
+
+/** Reads the reader's files, and gives each its standing in the report. No later step learns in what order they came. */
 export async function readFiles(report: Report, files: File[]): Promise<Piece[]> {
   report.files = files.map(() => ({ state: "open" }));
   const pieces: Piece[] = [];
@@ -101,19 +108,21 @@ export async function readFiles(report: Report, files: File[]): Promise<Piece[]>
       report.files[i].state = "failed";
       throw unknown("it has over 500 MB, which is more than this page can read; the command can check it");
     }
-    pieces.push({
-      bytes,
-      name: file.name,
-      standing: Object.assign(report.files[i], { kind: kindOf(bytes, file.name) }),
-    });
+    const standing = Object.assign(report.files[i], { kind: kindOf(bytes, file.name) });
+    const isMarked = standing.kind !== "list" && hasByteOrderMark(bytes); // as some editors save a document
+    pieces.push({ bytes: isMarked ? bytes.subarray(3) : bytes, name: file.name, standing });
   }
-  return pieces;
+  return pieces.sort(byContent);
 }
 
 export const ofKind = (pieces: Piece[], ...kinds: Kind[]) =>
   pieces.filter(({ standing }) => kinds.includes(standing.kind!));
 
 export const documentsIn = (pieces: Piece[]) => ofKind(pieces, "receipt", "plan", "proof", "proofs");
+
+/** A sample's longer receipts begin with its shorter ones, so the last of these has the whole result. */
+export const shortestFirst = (pieces: Piece[]) =>
+  [...pieces].sort((a, b) => (a.says?.extra ?? 0) - (b.says?.extra ?? 0));
 
 /** Runs a check on each piece. The first that fails it is marked, and ends the examination. */
 export function each(pieces: Piece[], judge: (piece: Piece) => void): void {
@@ -172,12 +181,15 @@ export function readDocuments(pieces: Piece[], chain: Chain, alone?: (piece: Pie
     .find(({ entrants, registration }) => entrants && registration);
   if (withBets) refuseAnnouncements(pieces, draw.drawId(withBets));
   const together: Partial<Report> = {};
-  each(documents, ({ standing, says }) => {
+  const compare = ({ standing, says }: Piece) => {
     check(standing.plan === documents[0].standing.plan, "the documents here are not all of one plan");
     const values = [says!.randomness, together.randomness];
     check(values.includes(undefined) || values[0] === values[1], "two receipts give different values for one draw");
     Object.assign(together, says);
-  });
+  };
+  // A file that contradicts the link is blamed. Of two files, either may be the true one.
+  if (documents[0]?.name === undefined) each(shortestFirst(documents), compare);
+  else shortestFirst(documents).forEach(compare);
   const entrants = documents.flatMap(({ says }) => says!.entrants ?? []);
   return { ...together, entrants: [...new Map(entrants.map((entrant) => [entrant.position, entrant])).values()] };
 }
@@ -207,25 +219,33 @@ function whyNoList(file: Uint8Array): string | undefined {
   if (start.startsWith("class,bet\nclass ")) return "it has the bets by class, which this page works out from the bets";
 }
 
+/** Imports a file that `readList` has refused, or gives the plainest reason why it is not the draw's. */
+async function importOf({ plan, answer, rules }: Report, { name, bytes, standing }: Piece, refusal: unknown) {
+  const claim = answer?.stamp.claim;
+  if (name === undefined) throw refusal;
+  try {
+    // A claim does not say whether its list was imported, until a list has shown its layout.
+    if (!hasCode(refusal, "unknown") && !(plan ? mayBeImported(plan) : simplePlanOf(rules!, claim!))) throw refusal;
+    return await findImport({ name, bytes }, rules!, plan ?? claim);
+  } catch (error) {
+    const why = whyNoList(bytes);
+    if (why) standing.kind = undefined;
+    if (why) throw unknown(why);
+    // A fault in a line says nothing of a file that need not be a plain list.
+    const agrees = hasCode(refusal, "unknown") === hasCode(error, "unknown");
+    throw agrees && !(refusal instanceof draw.ListError) ? refusal : error;
+  }
+}
+
 /** Takes a list, or else the organiser's own file, whose piece from then on is the plain list that it gives. */
 async function takeList(report: Report, piece: Piece): Promise<void> {
-  const { name, bytes, standing } = piece;
   try {
-    verified.list = readList(report, bytes);
+    verified.list = readList(report, piece.bytes);
   } catch (refusal) {
-    standing.state = "failed";
-    const binder = report.plan ?? report.answer!.stamp.claim!;
-    const found = name !== undefined && (await matchImport({ name, bytes }, report.rules!, binder));
-    const why = !found && name !== undefined && whyNoList(bytes);
-    if (why) {
-      standing.kind = undefined;
-      throw unknown(why);
-    }
-    if (!found) throw refusal;
+    const found = await importOf(report, piece, refusal);
     verified.list = readList(report, (piece.bytes = found.file!));
-    // A claim does not say whether its list was imported, until the list has shown its layout.
     if (!readAlike(verified.list.layout, found.layout)) throw refusal;
-    if (!isBoundBy(found, binder)) report.unbound = name;
+    if (!isBoundBy(found, report.plan ?? report.answer!.stamp.claim!)) report.unbound = piece.name;
     const { description, reading, leftOut, kept, hidden } = found;
     report.imported = [...(report.imported ?? []), { description, reading, leftOut, kept, hidden }];
   }
@@ -256,7 +276,17 @@ function takeProofs(pieces: Piece[]): void {
 /** Only receipts stay open after this. */
 export async function takeLists(report: Report, pieces: Piece[]): Promise<void> {
   pass(ofKind(pieces, "plan", "proof"));
-  for (const piece of ofKind(pieces, "list")) await takeList(report, piece);
+  const failures = new Map<Piece, unknown>();
+  for (const piece of ofKind(pieces, "list"))
+    await takeList(report, piece).catch((error) => failures.set(piece, error));
+  // A file that cannot be judged must not hide one that is false.
+  const isOpen = (piece: Piece) => +hasCode(failures.get(piece), "unknown");
+  each(
+    [...failures.keys()].sort((a, b) => isOpen(a) - isOpen(b)),
+    (piece) => {
+      throw failures.get(piece);
+    },
+  );
   takeProofs(pieces);
   const { list, proofs } = verified;
   if (!list) return void (proofs && Object.assign(report, { listMatches: true, hidden: true }));
@@ -278,7 +308,7 @@ export function repeat(report: Report, pieces: Piece[], chain: Chain): void {
     }
     pass([piece]);
   };
-  const [receipts, suspects] = [ofKind(pieces, "receipt"), list ? [] : ofKind(pieces, "proofs")];
+  const [receipts, suspects] = [shortestFirst(ofKind(pieces, "receipt")), list ? [] : ofKind(pieces, "proofs")];
   // A true receipt fails too beside a salt that has been changed, so then neither file is blamed or cleared.
   for (const { standing } of suspects) standing.state = "open";
   if (suspects.length > 0) receipts.forEach(judge);

@@ -12,11 +12,13 @@ export interface Link {
   file?: Uint8Array;
   /** The result with names, which a file of proofs cannot give. */
   result?: Uint8Array;
+  /** The proofs of entry of those drawn, one after another. */
+  entries?: Uint8Array;
   /** Whether the organiser publishes proofs in place of the list. It only chooses the page's words. */
   private: boolean;
 }
 
-const PARTS = ["plan", "signature", "file", "result"] as const;
+const PARTS = ["plan", "signature", "file", "result", "entries"] as const;
 
 /** Mail programs and chats break longer links. */
 const MOST_CHARACTERS = 4000;
@@ -66,7 +68,7 @@ export async function readLink(fragment: string): Promise<Link> {
   const damaged = malformed("it was cut short or changed on its way; copy all of it, up to “&end”");
   const fields = new URLSearchParams(fragment.slice(1));
   const unpacking = PARTS.map((part) => (fields.has(part) ? unpack(fields.get(part)!) : undefined));
-  const [plan, signature, file, result] = await Promise.all(unpacking).catch(() => []);
+  const [plan, signature, file, result, entries] = await Promise.all(unpacking).catch(() => []);
   if (!plan || !fields.has("end")) throw damaged;
-  return { plan, signature, file, result, private: fields.has("private") };
+  return { plan, signature, file, result, entries, private: fields.has("private") };
 }

@@ -1,6 +1,6 @@
 // The draw behind an ID: what the chain holds for it at once, and its result when its round has come. The ID decides
 // the result. A link or a file can only add the title and the names, or be refused.
-import { concat, toHex } from "../../../js/src/bytes.js";
+import { concat, toHex, utf8 } from "../../../js/src/bytes.js";
 import { drawPositions } from "../../../js/src/draw/hidden.js";
 import * as draw from "../../../js/src/draw/index.js";
 import { resultOf } from "../../../js/src/draw/methods.js";
@@ -13,6 +13,7 @@ import { isLate } from "./clock.js";
 import {
   documentsIn,
   each,
+  objectsIn,
   ofKind,
   type Piece,
   pieceOf,
@@ -20,6 +21,7 @@ import {
   readFiles,
   refuseAnnouncements,
   repeat,
+  shortestFirst,
   takeLists,
 } from "./given.js";
 import { json, type Link, readLink, writeShortLink } from "./link.js";
@@ -37,7 +39,9 @@ interface Given {
 async function readGiven(report: Report, chain: Chain, fragment: string, files: File[]): Promise<Given> {
   const [own, link] = [await readFiles(report, files), await readLink(fragment)];
   report.link = { private: link.private, public: !!link.plan && !link.private, hasFile: !!link.file };
-  const pieces = [link.plan && pieceOf(link.plan, "plan"), link.file && pieceOf(link.file), ...own].filter((p) => !!p);
+  const entries = link.entries ? objectsIn(link.entries).map((text) => pieceOf(utf8(text), "proof")) : [];
+  const linked = [link.plan && pieceOf(link.plan, "plan"), link.file && pieceOf(link.file), ...entries];
+  const pieces = [...linked.filter((piece) => !!piece), ...own];
   const { plan, entrants, extra } = readDocuments(pieces, chain, ({ says }) =>
     check(
       says!.plan!.registration && draw.drawId(says!.plan!) === report.id,
@@ -101,6 +105,19 @@ function drawWithoutList(report: Report, { numbers, positions, more }: draw.Outc
   }
 }
 
+/** No link has room for more proofs of entry. */
+const MOST_NAMED = 20;
+
+/** Where the file of proofs does not fit in, proofs of entry can name those drawn, unless the places depend on weights. */
+async function namedLink(plan: draw.Plan, link: Link): Promise<string | undefined> {
+  const [{ list, result }, { count, weight }] = [verified, plan.entrants!];
+  const [named, drawn] = [{ ...link, result: json(result) }, new Set(Object.values(result!).flat())];
+  const whole = await writeShortLink(named);
+  if ((whole && link.file) || weight > count || drawn.size > MOST_NAMED) return whole;
+  const entries = concat(...Array.from(drawn, (name) => json(draw.proveEntry(plan, list!, name))));
+  return (await writeShortLink({ ...named, file: undefined, entries })) ?? whole;
+}
+
 async function finish(report: Report, given: Given, chain: Chain, round: Round): Promise<void> {
   const answer = draw.answerOf(chain, report.answer!.stamp, round) as draw.Answer & { status: "drawn" };
   Object.assign(report, { answer, randomness: round.randomness });
@@ -113,13 +130,13 @@ async function finish(report: Report, given: Given, chain: Chain, round: Round):
   );
   const canRepeat = report.plan && (report.listMatches || drawsNumbers(report.plan));
   const receipts = canRepeat
-    ? [...impliedReceipt(report, given, chain, round), ...ofKind(given.pieces, "receipt")]
+    ? [...impliedReceipt(report, given, chain, round), ...shortestFirst(ofKind(given.pieces, "receipt"))]
     : [];
   if (receipts.length > 0) {
     repeat(report, [...receipts, ...ofKind(given.pieces, "proofs")], chain);
     report.link!.receipt = new Blob([receipts.at(-1)!.bytes as BlobPart]);
     if (!given.link.private || !verified.list || report.extra) return;
-    report.link!.named = await writeShortLink({ ...given.link, result: json(verified.result) });
+    report.link!.named = await namedLink(report.plan!, given.link);
   } else if (verified.list) keepResult(report, resultOf(answer.rules, answer.plan, round.randomness, verified.list));
   else if (verified.proofs) drawUnnamed(report);
   else drawWithoutList(report, answer.outcome);
