@@ -119,9 +119,17 @@ function doubt(report: Report): Headline | undefined {
     const why =
       " holds the draw’s list, but its other rows, columns or sheets are not those that the plan fixed, " +
       "or it is a workbook that was saved again. ";
+    const each = report.unbound.length > 1 && ": each";
     const orPlan = report.plan ? "" : " Or add the draw’s plan, which says how its file was read.";
     const advice = `Anybody could have changed it. Remove the file, and check with the plain list.${orPlan}`;
-    return ["warn", "Your file may have more on it than the draw’s list", name(report.unbound), why, advice];
+    return [
+      "warn",
+      "Your file may have more on it than the draw’s list",
+      name(report.unbound.join(", ")),
+      each,
+      why,
+      advice,
+    ];
   }
 }
 

@@ -245,7 +245,7 @@ async function takeList(report: Report, piece: Piece): Promise<void> {
     const found = await importOf(report, piece, refusal);
     verified.list = readList(report, (piece.bytes = found.file!));
     if (!readAlike(verified.list.layout, found.layout)) throw refusal;
-    if (!isBoundBy(found, report.plan ?? report.answer!.stamp.claim!)) report.unbound = piece.name;
+    if (!isBoundBy(found, report.plan ?? report.answer!.stamp.claim!)) (report.unbound ??= []).push(piece.name!);
     const { description, reading, leftOut, kept, hidden } = found;
     report.imported = [...(report.imported ?? []), { description, reading, leftOut, kept, hidden }];
   }

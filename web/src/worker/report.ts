@@ -38,8 +38,8 @@ export interface Report {
   unnamed?: true;
   /** A file was not the list itself, but one that gives the list when it is imported so. */
   imported?: Pick<Imported, "description" | "reading" | "leftOut" | "kept" | "hidden">[];
-  /** The name of such a file, if it holds more than the plan binds. */
-  unbound?: string;
+  /** The names of such files that hold more than the plan binds. */
+  unbound?: string[];
   format?: string;
   readAs?: string;
   otherColumns?: readonly string[];
