@@ -112,7 +112,8 @@ func (l *List) Weight(position int) uint64 {
 // A plan binds their contents all the same.
 func (l *List) OtherColumns() []string { return l.titles.others }
 
-func (l *List) line(position int) int {
+// Line returns the line of the file that a position came from, counted from 1.
+func (l *List) Line(position int) int {
 	return int(l.pages[position/pageSize].lines[position%pageSize])
 }
 
@@ -135,7 +136,7 @@ func (l *List) findRepeat() error {
 		for ; table[slot] != 0; slot = (slot + 1) & mask {
 			other := int(uint32(table[slot])) - 1
 			if table[slot]>>32 == hash>>32 && Skeleton(l.Name(other)) == Skeleton(l.Name(position)) {
-				return &LineError{l.line(position), repeated(l.Name(position), l.Name(other), l.line(other))}
+				return &LineError{l.Line(position), repeated(l.Name(position), l.Name(other), l.Line(other))}
 			}
 		}
 		table[slot] = hash>>32<<32 | uint64(position+1)

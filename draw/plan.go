@@ -123,7 +123,7 @@ func (p *Plan) checkWith(list *List) error {
 	case errors.Is(err, errWeighted):
 		return &LineError{list.weightedAt, err}
 	case errors.Is(err, errTooFew):
-		return &LineError{list.line(list.Len() - 1), err}
+		return &LineError{list.Line(list.Len() - 1), err}
 	}
 	return err
 }

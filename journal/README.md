@@ -124,6 +124,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Importing a list is a step of its own](importing-lists.md)
 - [Saying how a file was read](saying-how-a-file-was-read.md), and verdicts that depend on no order
 - [Reading what people see](reading-what-people-see.md)
+- [Roles, counts, typed tickets, and bets at any size](asking-before-drawing.md)
 - [Running a lotto](running-a-lotto.md)
 - [Ten million entrants](ten-million-entrants.md)
 - [The page](page.md)
@@ -293,6 +294,10 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [T13](bugs/T13-name-like-json.md) | An entrant's name turned an honest draw red | fixed | a tester |
 | [W1](bugs/W1-first-entrant-dropped.md) | The page left the first entrant out of a list with no titles | fixed | a tester |
 | [LM1](bugs/LM1-row-like-an-entrant.md) | A row that is shaped like an entrant is drawn | fixed for workbooks; a limit in plain text | a tester |
+| [PH4](bugs/PH4-role-taken-for-a-title.md) | An entrant with a role was taken for the header | fixed | a tester |
+| [PH5](bugs/PH5-counts-are-drawn.md) | The counts of groups were drawn | fixed | a tester |
+| [PH6](bugs/PH6-typed-tickets-and-broken-cells.md) | Typed tickets were ignored, and a pasted cell gave two entrants | fixed | a tester |
+| [US2](bugs/US2-large-file-of-bets-is-not-checked.md) | A large file of bets was bound unchecked | fixed | a tester |
 | [PG1](bugs/PG1-header-drawn.md) | A header or a footer was drawn | fixed | a tester |
 | [PG2](bugs/PG2-one-word-chooses-the-column.md) | One known word chose the wrong column | fixed | a tester |
 | [DT6](bugs/DT6-tickets-after-row-1000.md) | Tickets were ignored if the first 1,000 rows held 1 | fixed | a tester |

@@ -288,8 +288,8 @@ func (f *commitFlags) acceptList(ctx context.Context, stderr io.Writer) (list *d
 	isFinal := terminal != nil && !f.unregistered
 	read := readAhead(source)
 	r, err := f.list.imported(source, f.rules, terminal, isFinal)
-	if errors.Is(err, importer.ErrTooLarge) && f.given("format") {
-		list, err = f.list.readLarge(io.MultiReader(bytes.NewReader(source.Data), file))
+	if errors.Is(err, importer.ErrTooLarge) && (f.given("format") || drawsNumbers(f.rules.Method)) {
+		list, err = f.list.readLarge(io.MultiReader(bytes.NewReader(source.Data), file), f.rules, stderr)
 		if err == nil && isFinal {
 			err = terminal.confirmLarge(list)
 		}

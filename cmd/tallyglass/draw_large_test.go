@@ -48,3 +48,29 @@ func TestALargeListNeedsAYes(t *testing.T) {
 		}
 	}
 }
+
+func TestBetsTooManyToImportAreCheckedAllTheSame(t *testing.T) {
+	t.Parallel()
+	// Empty lines count towards an import's limit of cells, and cost the test nothing.
+	sound := "T1 1 2 3" + strings.Repeat("\n", 10_000_001) + "T2 4 5 6\n"
+	game := draw.Rules{Method: draw.Drums, Drums: []draw.Drum{{Count: 3, Range: draw.Range{Min: 1, Max: 9}}}}
+	for _, c := range []struct{ last, flags, refusal string }{
+		{"T3 7 8 9", "", ""},
+		{"T1 7 8 9", "--format text", `row 10000003, "T1 7 8 9": its ticket is on row 1 too`},
+		{"T3 70 8 9", "", "70 is not among the numbers"},
+		{"T1 7 8 9", "--keep-row 10000003", ""},
+	} {
+		path := filepath.Join(t.TempDir(), "bets.txt")
+		chaintest.Must(0, os.WriteFile(path, []byte(sound+c.last), 0o600))
+		f, cmd := commitFlags{yes: true}, new(cobra.Command)
+		f.addFlags(cmd)
+		chaintest.Must(0, cmd.ParseFlags(append(strings.Fields(c.flags), "--bets", path)))
+		f.rules = game
+		list, err := f.acceptList(t.Context(), io.Discard)
+		if c.refusal == "" && (err != nil || list.Len() != 3) {
+			t.Errorf("%+v: %v", c, err)
+		} else if c.refusal != "" && !strings.Contains(fmt.Sprint(err), c.refusal) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

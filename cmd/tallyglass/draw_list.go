@@ -43,7 +43,8 @@ func (f *listFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.header, "header", "", "  with the columns' titles in this `ROW`, or none")
 	flags.StringArrayVar(&a.Names, "name-column", nil,
 		"  take names from this `COLUMN`, by title or number; repeat it to join first and last names")
-	flags.StringVar(&a.Tickets, "weight-column", "", "  and tickets from this `COLUMN`, or none")
+	flags.StringVar(&a.Tickets, "weight-column", "",
+		"  and tickets from this `COLUMN`, or in-name as in \"Ann x3\", or none")
 	flags.StringVar(&a.Seed, "seed-column", "", "  and a bracket's seeds from this `COLUMN`, or none")
 	flags.StringVar(&a.Decimal, "decimal-mark", "", "  in whose numbers this `SIGN` begins the fraction: . or ,")
 	flags.StringVar(&a.Repeats, "repeats", "",

@@ -16,10 +16,13 @@ func betIn(w row) string {
 	return strings.Join(filter(w.cells, isFilled), " ")
 }
 
-func (r *reading) betsIn(rows []row) []Entry {
+func ticketKey(bet string) string { return keysOf(TicketOf(bet), true)[0] }
+
+// betsIn takes the row on which each ticket came before these rows, and adds to that.
+func (r *reading) betsIn(rows []row, tickets map[string]int) []Entry {
 	lotto, bets, spare := NewLotto(r.game), make([]Entry, 0, len(rows)), make([]int64, 0, 32)
 	// Two bets look the same only if their tickets do, so whole lines are kept just for the tickets that repeat.
-	tickets, lines := make(map[string]int, len(rows)), map[string]bool{}
+	lines := map[string]bool{}
 	doubt := func(row) error { return nil }
 	if lotto.least < lotto.most && !r.former {
 		doubt = lotto.kenoDoubts(rows)
@@ -35,7 +38,7 @@ func (r *reading) betsIn(rows []row) []Entry {
 			continue
 		}
 		line := keysOf(name, false)[0]
-		ticket := keysOf(TicketOf(line), true)[0]
+		ticket := ticketKey(line)
 		_, fault := lotto.read(spare, name)
 		if fault == nil {
 			fault = doubt(w)

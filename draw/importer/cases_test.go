@@ -122,6 +122,9 @@ func eachCase(add func(name, file, want string, choices ...any)) {
 	addUnseen(add)
 	addShown(add)
 	addWriters(add)
+	addRoles(add)
+	addGroups(add)
+	addTyped(add)
 	addGenerated(add)
 }
 
@@ -226,7 +229,7 @@ func addAmounts(add adder) {
 			"? "+map[bool]string{true: "tickets, "}[strings.HasPrefix(form, "%d ")]+"sum 5")
 	}
 	add("a balance.csv", "Name,Paid\nAnn,50\nBo,(20)\nCy,-5\nDi,40\nSaldo,65\n", "? sum 6", Answers{Tickets: None})
-	add("tickets in the lines.txt", "Ann: 5\nBo: 2\nCy: 10\nAlle: 17\n", "? sum 4")
+	add("tickets in the lines.txt", "Ann: 5\nBo: 2\nCy: 10\nAlle: 17\n", "? tickets, sum 4")
 	add("numbered names.txt", "No 1\nNo 2\nNo 3\nNo 4\n", "No 1 1, No 2 1, No 3 1, No 4 1")
 	add("a stale total.csv", weights(5, 2, 10, 1, 4, 20, 3, 1, 40), "? sum 10")
 	add("a count at the top.csv", weights(10, 2, 2, 1, 20, 5, 2, 1, 1, 5, 2), "? sum 2")

@@ -23,7 +23,9 @@ var (
 	counterTitle = regexp.MustCompile(`^(id|#|no|nr|row|)$`)
 	justName     = regexp.MustCompile(`^name$`)
 	justWeight   = regexp.MustCompile(`^weight$`)
-	longNumber   = regexp.MustCompile(`^(0\d{3}|\d{9})`)
+	// These may as well say what each entrant is.
+	roleTitle  = regexp.MustCompile(`^((entrant|participant|player|team|ticket|seed)s?|teilnehmer)$`)
+	longNumber = regexp.MustCompile(`^(0\d{3}|\d{9})`)
 )
 
 func isTitle(cell string) bool {
@@ -46,6 +48,7 @@ type columns struct {
 	numeric       []bool
 	hidden        map[int]bool
 	unit          string // of the tickets
+	areInName     bool   // and so the tickets have no column
 	names         []int
 	tickets, seed int   // or −1
 	amounts       []int // the columns in which a row of sums would show
@@ -55,7 +58,19 @@ func (r row) hasData() bool {
 	return slices.ContainsFunc(r.cells, isAddress) || slices.ContainsFunc(r.cells, isNumber)
 }
 
-func isTitleGiven(column string) bool { return column != "" && column != None && !isDigits(column) }
+func isColumn(answer string) bool     { return answer != "" && answer != None && answer != InName }
+func isTitleGiven(column string) bool { return isColumn(column) && !isDigits(column) }
+
+// mayBeRole reports whether a cell's word may describe its row, as in "Ann Lee, Player", and not its column. Such
+// a word comes again in its column, or follows a cell that is shaped like those below it.
+func mayBeRole(w row, column int, top []row) bool {
+	hasRole := func(w row) bool { return w.filled() > 1 && roleTitle.MatchString(titleOf(w.cell(column))) }
+	isRival := func(other row) bool { return hasRole(other) && titleOf(other.text()) != titleOf(w.text()) }
+	last, before := top[len(top)-1], w.cell(column-1)
+	followsName := before != "" && !hasWord(before, isTitle) && !last.hasData() &&
+		isOneWord(before) == isOneWord(last.cell(column-1))
+	return hasRole(w) && (followsName || slices.ContainsFunc(top, isRival))
+}
 
 func (r *reading) headerOf(rows []row, isTable bool) (row, error) {
 	if r.Header != nil {
@@ -72,7 +87,9 @@ func (r *reading) headerOf(rows []row, isTable bool) (row, error) {
 	named := each(given, titleOf)
 	isKnown := func(cell string) bool { return isTitle(cell) || (cell != "" && slices.Contains(named, titleOf(cell))) }
 	score := func(w row) int {
-		known := count(w.cells, isKnown)
+		known := count(upTo(len(w.cells)), func(i int) bool {
+			return isKnown(w.cells[i]) && (r.asksLess || slices.Contains(named, titleOf(w.cells[i])) || !mayBeRole(w, i, top))
+		})
 		if known == 0 || (known == 1 && w.hasData()) || w.filled() < min(2, top[len(top)-1].filled()) {
 			return 0
 		}
@@ -124,7 +141,11 @@ func (r *reading) columnsOf(rows []row, isTable bool) (*columns, error) {
 		return nil, err
 	}
 	var places []int
-	for _, text := range append([]string{cmp.Or(r.Tickets, None), cmp.Or(r.Seed, None)}, r.Names...) {
+	tickets := cmp.Or(r.Tickets, None)
+	if tickets == InName {
+		tickets, c.areInName = None, true
+	}
+	for _, text := range append([]string{tickets, cmp.Or(r.Seed, None)}, r.Names...) {
 		place, err := c.place(text)
 		if err != nil {
 			return nil, err
@@ -138,13 +159,16 @@ func (r *reading) columnsOf(rows []row, isTable bool) (*columns, error) {
 	r.chooseSeed(c)
 	r.chooseTickets(c)
 	used := append(filter([]int{c.tickets, c.seed}, func(i int) bool { return i >= 0 }), c.names...)
-	if c.tickets >= 0 && !r.weighs() {
+	if (c.tickets >= 0 || c.areInName) && !r.weighs() {
 		return nil, errors.New("only a draw of winners or a sample can have weights")
 	} else if slices.Contains(used, -1) || len(setOf(used)) < len(used) {
 		return nil, errors.New("a name needs a column, and no column can be used twice")
 	}
 	r.Reading.Header, r.Reading.Names = &header.number, each(c.names, answerFor)
 	r.Reading.Tickets, r.Reading.Seed = answerFor(c.tickets), answerFor(c.seed)
+	if c.areInName {
+		r.Reading.Tickets = InName
+	}
 	return c, nil
 }
 
@@ -213,27 +237,36 @@ func (c *columns) label(i int) string {
 	return label
 }
 
-// askColumn offers some columns, and then none.
-func (r *reading) askColumn(c *columns, kind, text string, among []int, answer func(column string) Answers) {
-	options := each(among, func(i int) Option { return Option{c.label(i), answer(answerFor(i))} })
-	r.ask(kind, text, nil, append(options, Option{"no column does", answer(None)})...)
+func (c *columns) optionsFor(among []int, answer func(column string) Answers) []Option {
+	return each(among, func(i int) Option { return Option{c.label(i), answer(answerFor(i))} })
 }
 
 func (r *reading) chooseSeed(c *columns) {
 	known, free := filter(c.titled(seedTitle), c.isFree), filter(c.where(c.isNumeric), c.isFree)
 	answer := func(column string) Answers { return Answers{Seed: column} }
+	ask := func(text string, among []int) {
+		r.ask("seed", text, nil, append(c.optionsFor(among, answer), Option{"no column does", answer(None)})...)
+	}
 	switch method, seeds := r.game.Method, r.game.Seeds; {
 	case r.Seed != "" || (method != "" && method != draw.Bracket):
 	case len(known) == 1 && (method == "" || seeds > 0):
 		c.seed = known[0]
 	case len(known) > 0 && seeds == 0:
-		r.askColumn(c, "seed", "a column holds seeds, but the draw has none; give it a number of seeds", nil, answer)
+		ask("a column holds seeds, but the draw has none; give it a number of seeds", nil)
 	case seeds > 0 && len(free) > 0:
-		r.askColumn(c, "seed", "does a column hold the seeds? If none does, the first rows are seeded", free, answer)
+		ask("does a column hold the seeds? If none does, the first rows are seeded", free)
 	}
 }
 
 func (c *columns) nameOf(w row) string {
+	name := c.nameCells(w)
+	if c.areInName {
+		name, _ = cutTickets(name)
+	}
+	return name
+}
+
+func (c *columns) nameCells(w row) string {
 	if len(c.names) == 1 {
 		return w.cell(c.names[0])
 	}
@@ -250,6 +283,8 @@ func (c *columns) describe() string {
 	}
 	if c.tickets >= 0 {
 		text += " and tickets from " + from(c.tickets)
+	} else if c.areInName {
+		text += " and tickets from the number beside each name"
 	} else {
 		text += " and one ticket a row"
 	}

@@ -87,7 +87,17 @@ func (r *reading) sumRows(rows []row, c *columns) map[int]bool {
 			return math.NaN() // that row is in doubt anyway
 		})
 	}
-	if len(c.titles) == 1 && len(rows) <= sampled { // as in "Ann: 5", which people type
+	if !r.asksLess {
+		for _, w := range c.groupCounts(rows) {
+			sums[w.number] = true
+		}
+	}
+	if c.areInName {
+		search(func(w row) float64 {
+			tickets, _ := r.ticketsIn(c, w)
+			return tickets
+		})
+	} else if len(c.titles) == 1 && len(rows) <= sampled { // as in "Ann: 5", which people type
 		search(func(w row) float64 {
 			if at := strings.LastIndex(w.cells[0], " "); at >= 0 {
 				return amountIn(w.cells[0][at+1:], r.Decimal)
@@ -120,7 +130,7 @@ func (r *reading) candidatesIn(c *columns) []candidate {
 	candidates, used := make([]candidate, 0, len(c.body)), append([]int{c.tickets, c.seed}, c.names...)
 	for _, w := range c.body {
 		e, is := candidate{w, c.nameOf(w), 1}, signs{sum: sums[w.number], odd: odd[w.number], label: labels[w.number]}
-		if c.tickets >= 0 {
+		if c.tickets >= 0 || c.areInName {
 			e.weight, is.ofOtherUnit = r.ticketsIn(c, w)
 		}
 		if r.drops(w) || r.lacksValue(w, used) || !r.counts(c, e, is) {

@@ -119,7 +119,7 @@ func (r *reading) rowsIn(source Source) (rows []row, isTable bool, err error) {
 		return rows, true, err
 	}
 	extension := strings.ToLower(filepath.Ext(source.Name))
-	hasColumns := r.Separator != "" || len(r.Names) > 0 || (r.Tickets != "" && r.Tickets != None)
+	hasColumns := r.Separator != "" || len(r.Names) > 0 || isColumn(r.Tickets)
 	isTable = r.Separator != None && (extension == ".csv" || extension == ".tsv" || hasColumns)
 	rows, err = r.readText(source.Data, isTable)
 	return rows, isTable, err
@@ -136,7 +136,7 @@ func (r *reading) read(rows []row, isTable bool) error {
 	}
 	if isOfBets(r.game) {
 		r.applyFormats(rows, func(int) bool { return true }, -1)
-		r.Entrants, r.Description = r.betsIn(rows), "a bet on each row"
+		r.Entrants, r.Description = r.betsIn(rows, make(map[string]int, len(rows))), "a bet on each row"
 		r.hashCells(rows, false)
 		r.noteUnseen(upTo(slices.Max(each(rows, func(w row) int { return len(w.cells) }))))
 		return nil

@@ -40,7 +40,7 @@ func Find(source Source, answers Answers, plan *draw.Plan) (*Result, *draw.List,
 	}
 	stated, usual, found := &search{says: parseStatement(plan.Entrants.Reading)}, &search{}, &search{}
 	for _, s := range []*search{stated, usual, {rowByRow: true}, {rowByRow: true, manner: manner{former: true}}} {
-		s.source, s.plan = source, plan
+		s.source, s.plan, s.asksLess = source, plan, s.says == nil
 		s.tries = max(leastTries, min(mostTries, mostBytes/(len(source.Data)+1)))
 		if (s == stated && !s.fromStatement()) || (s != stated && !s.from(answers, false) && !s.fromChoices(answers)) {
 			continue

@@ -11,6 +11,9 @@ import (
 // None is the answer that there is no such column, or no separator.
 const None = "none"
 
+// InName is the answer that tickets stand beside the name in its own cell, as in "Ann Lee x3".
+const InName = "in-name"
+
 // Answers are what an organiser says about a file. A column is given by its number from 1, or by its title.
 type Answers struct {
 	// Encoding is a label of the Encoding Standard. Without it a file is in UTF-8, or as its byte order mark says.
@@ -19,7 +22,7 @@ type Answers struct {
 	Sheet     string   `json:"sheet,omitempty"`
 	Header    *int     `json:"header,omitempty"`  // the row with the titles, or 0 if there is none
 	Names     []string `json:"names,omitempty"`   // the columns that are joined into a name
-	Tickets   string   `json:"tickets,omitempty"` // a column, or None
+	Tickets   string   `json:"tickets,omitempty"` // a column, None or InName
 	Seed      string   `json:"seed,omitempty"`    // a column, or None
 	Decimal   string   `json:"decimal,omitempty"` // "." or ","
 	// Repeats says what becomes of a name on several rows: "add" its tickets, count it "once", or hold "apart"
@@ -129,6 +132,9 @@ type manner struct {
 	// columns by a sample, and asked less.
 	former bool
 	stated bool // every row counts that the answers do not drop
+	// asksLess is for checking a plan that does not say how its file was read. The releases that never said so took
+	// a role for a title, a group's count for an entrant, and each line of a pasted cell for a name.
+	asksLess bool
 }
 
 func (r *reading) ask(kind, text string, rows []int, options ...Option) {

@@ -16,14 +16,14 @@ import (
 type repeat struct{ at, first int }
 
 // hashKeys uses every core.
-func hashKeys(candidates []candidate, ignoreCase bool) [][2]uint64 {
-	hashes, seed := make([][2]uint64, len(candidates)), maphash.MakeSeed()
+func hashKeys(n int, keysAt func(at int) [2]string) [][2]uint64 {
+	hashes, seed := make([][2]uint64, n), maphash.MakeSeed()
 	var all sync.WaitGroup
 	for from, part := 0, 1000+len(hashes)/runtime.GOMAXPROCS(0); from < len(hashes); from += part {
-		own, their := hashes[from:min(from+part, len(hashes))], candidates[from:]
+		own := hashes[from:min(from+part, len(hashes))]
 		all.Go(func() {
 			for i := range own {
-				keys := keysOf(their[i].name, ignoreCase)
+				keys := keysAt(from + i)
 				own[i] = [2]uint64{maphash.String(seed, keys[0]), maphash.String(seed, keys[1])}
 			}
 		})
@@ -32,22 +32,26 @@ func hashKeys(candidates []candidate, ignoreCase bool) [][2]uint64 {
 	return hashes
 }
 
-// repeatsIn keeps no keys, and has a table of its own. With a map of them it took half of an import's time.
-func repeatsIn(candidates []candidate, ignoreCase bool) (repeats []repeat) {
-	table := make([]uint64, 1<<bits.Len(uint(3*len(candidates)))) // half a hash, then place + 1
+func repeatsIn(candidates []candidate, ignoreCase bool) []repeat {
+	return repeatsAmong(len(candidates), func(at int) [2]string { return keysOf(candidates[at].name, ignoreCase) })
+}
+
+// repeatsAmong keeps no keys, and has a table of its own. With a map of them it took half of an import's time.
+func repeatsAmong(n int, keysAt func(at int) [2]string) (repeats []repeat) {
+	table := make([]uint64, 1<<bits.Len(uint(3*n))) // half a hash, then place + 1
 	mask := uint64(len(table) - 1)
 	find := func(hash uint64, at, which int) (slot uint64) {
 		for slot = hash & mask; table[slot] != 0; slot = (slot + 1) & mask {
 			if table[slot]>>32 == hash>>32 {
-				other := keysOf(candidates[uint32(table[slot])-1].name, ignoreCase)
-				if slices.Contains(other[:], keysOf(candidates[at].name, ignoreCase)[which]) {
+				other := keysAt(int(uint32(table[slot])) - 1)
+				if slices.Contains(other[:], keysAt(at)[which]) {
 					break
 				}
 			}
 		}
 		return slot
 	}
-	for at, hashes := range hashKeys(candidates, ignoreCase) {
+	for at, hashes := range hashKeys(n, keysAt) {
 		if earlier := cmp.Or(table[find(hashes[0], at, 0)], table[find(hashes[1], at, 1)]); earlier != 0 {
 			repeats = append(repeats, repeat{at, int(uint32(earlier)) - 1})
 			continue

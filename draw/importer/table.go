@@ -24,9 +24,11 @@ var (
 	encodings  = strings.Fields("windows-1252 windows-1250 windows-1251 macintosh shift_jis gb18030 big5 euc-kr")
 	separators = []string{"\t", ";", ",", "|"}
 
-	markup    = regexp.MustCompile(`(?i)^(\{\\rtf|%PDF|<\?xml|<!doctype|<html)`)
-	quoted    = regexp.MustCompile(`"[^"]*"`)
-	declaring = regexp.MustCompile(`(?i)^"?sep=([\t;,|])"?[\t;,|]*\n`)
+	markup = regexp.MustCompile(`(?i)^(\{\\rtf|%PDF|<\?xml|<!doctype|<html)`)
+	quoted = regexp.MustCompile(`"[^"]*"`)
+	// A spreadsheet quotes a cell that has a line break, also when it copies a single column.
+	brokenCell = regexp.MustCompile(`(?m)^"[^"\n]*(""[^"\n]*)*\n([^"]|"")*"$`)
+	declaring  = regexp.MustCompile(`(?i)^"?sep=([\t;,|])"?[\t;,|]*\n`)
 )
 
 func decode(data []byte, label string) (string, error) {
@@ -70,6 +72,9 @@ func (r *reading) readText(data []byte, isTable bool) ([]row, error) {
 	}
 	if separator == "" {
 		separator = r.separatorOf(text, isTable)
+		if separator == None && len(r.Doubts) == 0 && !r.asksLess && hasBrokenCell(text) {
+			separator = "\t"
+		}
 	}
 	r.Reading.Separator = separator
 	cells := strings.Count(text, "\n")
@@ -86,6 +91,10 @@ func (r *reading) readText(data []byte, isTable bool) ([]row, error) {
 		rows = appendRow(rows, i+1, lines[i:i+1])
 	}
 	return rows, nil
+}
+
+func hasBrokenCell(text string) bool {
+	return strings.Contains(text, `"`) && brokenCell.MatchString(text)
 }
 
 func (r *reading) askEncoding(data []byte, text string) {

@@ -3,9 +3,11 @@ package importer
 // This file chooses the column of tickets, and reads it.
 
 import (
+	"fmt"
 	"math"
 	"regexp"
 	"slices"
+	"strings"
 
 	"tallyglass.example/tallyglass/draw"
 )
@@ -20,6 +22,54 @@ func cutUnit(cell string) (number, unit string) {
 		return parts[2], string(first(3, []rune(lower(parts[1]+parts[3]))))
 	}
 	return cell, ""
+}
+
+// Each has the name and its tickets. The last is also the shape of a footer, such as "Entrants: 12".
+var namesWithTickets = []*regexp.Regexp{
+	regexp.MustCompile(`^(?P<name>.+?)(?:,? [xX*]| ?×) ?(?P<n>\d{1,6})$`),
+	regexp.MustCompile(`^(?P<name>.+?),? (?P<n>\d{1,6}) ?[xX×]$`),
+	regexp.MustCompile(`^(?P<n>\d{1,6}) ?[xX×] (?P<name>.+)$`),
+	regexp.MustCompile(`^(?P<name>.+?) ?[(\[][xX×]? ?(?P<n>\d{1,3}) ?\p{L}*×?[)\]]$`),
+	regexp.MustCompile(`^(?P<name>.+?)(?: ?[:=] ?| [-–] )(?P<n>\d{1,3})(?: \p{L}+)?$`),
+}
+
+// shapeOf returns the place of the pattern that finds tickets in a name, or −1.
+func shapeOf(name string) int {
+	has := func(sign string) bool { return strings.Contains(name, sign) }
+	hasSign := strings.ContainsAny(name, "xX*([:=") || has("×") || has("- ") || has("– ")
+	if !hasSign || !holdsDigit(name) || isAddress(name) { // which spares most names the patterns
+		return -1
+	}
+	return slices.IndexFunc(namesWithTickets, func(shape *regexp.Regexp) bool { return shape.MatchString(name) })
+}
+
+// cutTickets takes "Ann Lee x3" apart. A name alone has one ticket.
+func cutTickets(cell string) (name string, tickets float64) {
+	at := shapeOf(cell)
+	if at < 0 {
+		return cell, 1
+	}
+	shape := namesWithTickets[at]
+	parts := shape.FindStringSubmatch(cell)
+	return parts[shape.SubexpIndex("name")], numberIn(parts[shape.SubexpIndex("n")], "")
+}
+
+// ticketsInNames returns the option to read tickets from the names, if some may have them.
+func (r *reading) ticketsInNames(c *columns) []Option {
+	if r.asksLess {
+		return nil
+	}
+	rows := filter(c.body, func(w row) bool {
+		return w.number > c.header.number && !r.drop[w.number] && shapeOf(c.nameCells(w)) >= 0
+	})
+	isTelling := func(w row) bool { return len(rows) > 1 || shapeOf(c.nameCells(w)) < len(namesWithTickets)-1 }
+	if !slices.ContainsFunc(rows, isTelling) {
+		return nil
+	}
+	cell := c.nameCells(rows[0])
+	name, tickets := cutTickets(cell)
+	label := fmt.Sprintf("they stand beside the names, so %.40q gives %.40q %.0f", cell, name, tickets)
+	return []Option{{label, Answers{Tickets: InName}}}
 }
 
 // unitOf returns the unit that most of a column's cells have, if there is one.
@@ -37,7 +87,10 @@ func (c *columns) unitOf(column int) string {
 
 // ticketsIn also reports whether the cell has another unit than its column.
 func (r *reading) ticketsIn(c *columns, w row) (tickets float64, isOdd bool) {
-	if r.former {
+	if c.areInName {
+		_, tickets = cutTickets(c.nameCells(w))
+		return tickets, false
+	} else if r.former {
 		return numberIn(w.cell(c.tickets), r.Decimal), false
 	}
 	number, unit := cutUnit(w.cell(c.tickets))
@@ -87,9 +140,8 @@ func (r *reading) chooseTickets(c *columns) {
 	case r.Tickets != "" || !r.weighs():
 	case len(known) == 1 && (r.former || isUnrivalled(known[0])):
 		c.tickets = known[0]
-	case len(open) > 0:
-		r.askColumn(c, "tickets", "does a column hold each entrant's number of tickets?", open,
-			func(column string) Answers { return Answers{Tickets: column} })
+	default:
+		r.askTickets(c, open)
 	}
 	if c.tickets >= 0 {
 		c.amounts, c.unit = []int{c.tickets}, c.unitOf(c.tickets)
@@ -98,4 +150,16 @@ func (r *reading) chooseTickets(c *columns) {
 	c.amounts = c.where(func(i int) bool {
 		return slices.Contains(counts, i) || (c.isFree(i) && !c.isNumeric(i) && most(c.cells[i], isAmount))
 	})
+}
+
+func (r *reading) askTickets(c *columns, open []int) {
+	answer := func(column string) Answers { return Answers{Tickets: column} }
+	options := append(c.optionsFor(open, answer), r.ticketsInNames(c)...)
+	text, none := "does a column hold each entrant's number of tickets?", "no column does"
+	if len(options) > len(open) {
+		text, none = "does the list give each entrant's number of tickets?", "no, each row has one ticket"
+	}
+	if len(options) > 0 {
+		r.ask("tickets", text, nil, append(options, Option{none, answer(None)})...)
+	}
 }

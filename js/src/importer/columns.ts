@@ -3,11 +3,11 @@ import { check } from "../errors.js";
 import { quote } from "../json.js";
 import { amountIn, hasFigures, isNumber, most, titleOf } from "./cells.js";
 import { Contents } from "./contents.js";
-import { chooseNames } from "./names.js";
-import { AN_ENTRANT, NONE, type Reading, type Row, textOf } from "./reading.js";
+import { chooseNames, isOneWord } from "./names.js";
+import { AN_ENTRANT, IN_NAME, isColumn, NONE, type Reading, type Row, textOf } from "./reading.js";
 import { MAX_COLUMNS } from "./table.js";
-import { chooseTickets, mayCount, unitOf, weighs } from "./tickets.js";
-import { isTitle, OCCASION, SEED } from "./titles.js";
+import { chooseTickets, cutTickets, mayCount, unitOf, weighs } from "./tickets.js";
+import { hasWord, isTitle, OCCASION, ROLE, SEED, TITLES } from "./titles.js";
 
 /** How far down the titles may be. */
 const NEAR_TOP = 20;
@@ -20,6 +20,8 @@ export interface Columns {
   /** Each is −1 if there is none. */
   readonly tickets: number;
   readonly seed: number;
+  /** Whether the tickets stand beside the names, and so have no column. */
+  readonly areInName: boolean;
   /** That of most tickets, if they have one. */
   readonly unit: string;
   /** The columns in which a row of sums would show. */
@@ -27,7 +29,9 @@ export interface Columns {
 }
 
 export const filled = (row: Row) => row.cells.reduce((count, cell) => count + +(cell !== ""), 0);
-export const nameOf = ({ names }: Columns, { cells }: Row) =>
+export const nameOf = (columns: Columns, row: Row) =>
+  columns.areInName ? cutTickets(nameCells(columns.names, row))[0] : nameCells(columns.names, row);
+export const nameCells = (names: number[], { cells }: Row) =>
   names.length === 1
     ? (cells[names[0]] ?? "")
     : names
@@ -35,6 +39,22 @@ export const nameOf = ({ names }: Columns, { cells }: Row) =>
         .filter(Boolean)
         .join(" ");
 const isData = (cell: string) => cell.includes("@") || isNumber(cell);
+
+/**
+ * Whether a cell's word may describe its row, as in "Ann Lee, Player", and not its column. Such a word comes again in
+ * its column, or follows a cell that is shaped like those below it.
+ */
+function mayBeRole(row: Row, column: number, top: Row[]): boolean {
+  const hasRole = (row: Row) => filled(row) > 1 && ROLE.test(titleOf(row.cells[column] ?? ""));
+  const isRival = (other: Row) => hasRole(other) && titleOf(textOf(other)) !== titleOf(textOf(row));
+  const [last, before] = [top.at(-1)!, row.cells[column - 1]];
+  const followsName =
+    !!before &&
+    !hasWord(before, ...TITLES) &&
+    !last.cells.some(isData) &&
+    isOneWord(before) === isOneWord(last.cells[column - 1] ?? "");
+  return hasRole(row) && (followsName || top.some(isRival));
+}
 
 function headerOf(rows: Row[], isTable: boolean, r: Reading): Row | undefined {
   const { header, names = [], tickets, seed } = r.answers;
@@ -46,11 +66,13 @@ function headerOf(rows: Row[], isTable: boolean, r: Reading): Row | undefined {
   const top = rows.slice(0, NEAR_TOP);
   const widest = Math.max(...top.map(filled));
   const named = [...names, tickets ?? NONE, seed ?? NONE]
-    .filter((text) => text !== NONE && !/^\d+$/.test(text))
+    .filter((text) => isColumn(text) && !/^\d+$/.test(text))
     .map(titleOf);
   const isKnown = (cell: string) => isTitle(cell) || (cell !== "" && named.includes(titleOf(cell)));
   const score = (row: Row) => {
-    const known = row.cells.filter(isKnown);
+    const known = row.cells.filter(
+      (cell, i) => isKnown(cell) && (r.asksLess || named.includes(titleOf(cell)) || !mayBeRole(row, i, top)),
+    );
     const settles = known.length > +row.cells.some(isData) && filled(row) >= Math.min(2, filled(top.at(-1)!));
     return settles ? known.length * MAX_COLUMNS + filled(row) : 0;
   };
@@ -84,7 +106,8 @@ export function columnsOf(rows: Row[], isTable: boolean, r: Reading): Columns {
     r,
   );
   const [{ all, body, titles, cells, numeric }, { method, seeds = 0 }] = [c, r.game];
-  let [tickets, seed] = [c.place(r.answers.tickets), c.place(r.answers.seed)];
+  const areInName = r.answers.tickets === IN_NAME;
+  let [tickets, seed] = [c.place(areInName ? NONE : r.answers.tickets), c.place(r.answers.seed)];
   const names = r.answers.names?.length
     ? r.answers.names.map((text) => c.place(text))
     : chooseNames(c, [tickets, seed]);
@@ -92,16 +115,18 @@ export function columnsOf(rows: Row[], isTable: boolean, r: Reading): Columns {
 
   if (r.answers.seed === undefined && (method ?? "bracket") === "bracket") {
     const [known, free] = [c.titled(SEED).filter(isFree), numeric.filter(isFree)];
+    const ask = (text: string, among: number[]) =>
+      r.ask("seed", text, [], [...c.optionsFor("seed", among), { label: "no column does", answer: { seed: NONE } }]);
     if (known.length === 1 && (!method || seeds > 0)) seed = known[0];
     else if (known.length > 0 && seeds === 0)
-      c.ask("seed", "a column holds seeds, but the draw has none; give it a number of seeds", []);
+      ask("a column holds seeds, but the draw has none; give it a number of seeds", []);
     else if (seeds > 0 && free.length > 0)
-      c.ask("seed", "does a column hold the seeds? If none does, the first rows are seeded", free);
+      ask("does a column hold the seeds? If none does, the first rows are seeded", free);
   }
 
   const amounts = all.filter((i) => isFree(i) && mayCount(c, i));
-  if (r.answers.tickets === undefined && weighs(r)) tickets = chooseTickets(c, amounts);
-  check(weighs(r) || tickets < 0, "only a draw of winners or a sample can have weights");
+  if (r.answers.tickets === undefined && weighs(r)) tickets = chooseTickets(c, amounts, (row) => nameCells(names, row));
+  check(weighs(r) || (tickets < 0 && !areInName), "only a draw of winners or a sample can have weights");
   const used = [...names, ...[tickets, seed].filter((i) => i >= 0)];
   check(
     !used.includes(-1) && new Set(used).size === used.length,
@@ -112,11 +137,11 @@ export function columnsOf(rows: Row[], isTable: boolean, r: Reading): Columns {
   Object.assign(r.settled, {
     header: header?.number ?? 0,
     names: names.map(answer),
-    tickets: answer(tickets),
+    tickets: areInName ? IN_NAME : answer(tickets),
     seed: answer(seed),
   });
   const isMoney = (i: number) =>
     !numeric.includes(i) && most(cells[i], (cell) => hasFigures(cell) && !Number.isNaN(amountIn(cell)));
   const summed = tickets >= 0 ? [tickets] : all.filter((i) => isFree(i) && (amounts.includes(i) || isMoney(i)));
-  return { header, titles, body, names, tickets, seed, unit: unitOf(cells[tickets]), amounts: summed };
+  return { header, titles, body, names, tickets, seed, areInName, unit: unitOf(cells[tickets]), amounts: summed };
 }

@@ -55,9 +55,7 @@ export class Contents {
     return found[0];
   }
 
-  /** Offers some columns, and then none. */
-  ask(kind: "tickets" | "seed", text: string, among: number[]): void {
-    const options = among.map((i): Option => ({ label: this.label(i), answer: { [kind]: String(i + 1) } }));
-    this.r.ask(kind, text, [], [...options, { label: "no column does", answer: { [kind]: NONE } }]);
+  optionsFor(kind: "tickets" | "seed", among: number[]): Option[] {
+    return among.map((i) => ({ label: this.label(i), answer: { [kind]: String(i + 1) } }));
   }
 }

@@ -3,15 +3,16 @@ import { MAX, unprintable } from "../draw/text.js";
 import { check } from "../errors.js";
 import { quote } from "../json.js";
 import { amountIn, isAmbiguous, isError, numberIn, titleOf } from "./cells.js";
-import { type Columns, filled, nameOf as nameIn } from "./columns.js";
+import { type Columns, filled, nameCells, nameOf as nameIn } from "./columns.js";
 import { SAMPLE } from "./contents.js";
 import { oddRows } from "./edges.js";
+import { groupCounts } from "./groups.js";
 import { askEnd, labels } from "./labels.js";
 import { DATE } from "./looks.js";
 import { repeatsIn } from "./names.js";
 import { type Entry, AN_ENTRANT as KEEP, type Option, type Reading, type Row } from "./reading.js";
 import { findSums } from "./sums.js";
-import { cutUnit, ticketsIn, weighs } from "./tickets.js";
+import { cutTickets, cutUnit, ticketsIn, weighs } from "./tickets.js";
 
 const IS_JOINED = "its lines look like rows that a stray quote has joined";
 const BYE = /^[(-]? ?bye ?\d* ?[)-]?$/i;
@@ -36,7 +37,10 @@ function askDecimal({ body, tickets }: Columns, r: Reading): void {
   );
 }
 
-function sumRows(rows: Row[], { amounts, tickets, titles }: Columns, r: Reading): Set<Row> {
+const ticketsInName = ({ names }: Columns, row: Row) => cutTickets(nameCells(names, row))[1];
+
+function sumRows(rows: Row[], columns: Columns, r: Reading): Set<Row> {
+  const { amounts, tickets, titles } = columns;
   const { decimal } = r.answers;
   const apart = (i: number) => rows[i].number > rows[i - 1].number + 1;
   const amountsIn = (column: number) =>
@@ -45,10 +49,12 @@ function sumRows(rows: Row[], { amounts, tickets, titles }: Columns, r: Reading)
       return column === tickets && amount % 1 > 0 ? NaN : amount; // that row is in doubt anyway
     });
   const series = amounts.map(amountsIn);
+  if (columns.areInName) series.push(rows.map((row) => ticketsInName(columns, row)));
   // As in "Ann: 5", which people type.
-  if (titles.length === 1 && rows.length <= SAMPLE)
+  else if (titles.length === 1 && rows.length <= SAMPLE)
     series.push(rows.map(({ cells }) => amountIn(/ ([^ ]*)$/.exec(cells[0])?.[1] ?? "", decimal)));
-  return new Set(series.flatMap((values) => [...findSums(values, apart, r.former)].map((i) => rows[i])));
+  const sums = series.flatMap((values) => [...findSums(values, apart, r.former)].map((i) => rows[i]));
+  return new Set([...sums, ...(r.asksLess ? [] : groupCounts(rows, columns))]);
 }
 
 /** Gives each row one verdict: it counts, it is left out, or it is asked about. */
@@ -101,7 +107,11 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
   const candidates: Candidate[] = [];
   for (const source of body) {
     const name = nameOf(source);
-    const weight = tickets < 0 ? 1 : ticketsIn(source.cells[tickets], r);
+    const weight = columns.areInName
+      ? ticketsInName(columns, source)
+      : tickets < 0
+        ? 1
+        : ticketsIn(source.cells[tickets], r);
     if (counts(source, name, weight)) candidates.push({ row: source.number, name, weight: weight || 1, source });
   }
   askEnd(columns, candidates.at(-1)?.source, r);

@@ -11,6 +11,8 @@ import {
   type Entry,
   type Game,
   type LeftOut,
+  isColumn,
+  type Manner,
   NONE,
   Reading,
   type Row,
@@ -54,12 +56,12 @@ function fileOf(entries: Entry[], isBets: boolean): Uint8Array {
   return utf8((isBets ? "" : "\ufeffname,weight\n") + lines.join("")); // the mark is for Excel
 }
 
-function describe({ titles, names, tickets, seed }: Columns): string {
+function describe({ areInName, titles, names, tickets, seed }: Columns): string {
   const from = (places: number[]) => places.map((i) => `"${titles[i]}"`).join(" + ");
   const unused = [...titles.keys()].filter((i) => !names.includes(i) && i !== tickets && i !== seed);
   return (
     `names from ${from(names)}${seed >= 0 ? `, seeds from ${from([seed])}` : ""}` +
-    ` and ${tickets >= 0 ? `tickets from ${from([tickets])}` : "one ticket a row"}` +
+    ` and ${tickets >= 0 ? `tickets from ${from([tickets])}` : areInName ? "tickets from the number beside each name" : "one ticket a row"}` +
     (unused.length > 0 ? `; the list leaves out ${from(unused)}` : "")
   );
 }
@@ -69,10 +71,10 @@ export function rowsIn(source: Source, r: Reading): { rows?: Row[]; isTable: boo
   check(size <= MAX_BYTES, "the file is larger than 128 MiB");
   if (typeof source !== "string" && isWorkbook(source.bytes))
     return { rows: readSheet(source.bytes, r), isTable: true };
-  const { separator = NONE, names = [], tickets = NONE } = r.answers;
+  const { separator = NONE, names = [], tickets } = r.answers;
   const isNamed = typeof source !== "string" && /\.[ct]sv$/i.test(source.name);
   const isTable =
-    r.answers.separator !== NONE && (isNamed || separator !== NONE || names.length > 0 || tickets !== NONE);
+    r.answers.separator !== NONE && (isNamed || separator !== NONE || names.length > 0 || isColumn(tickets));
   const text = typeof source === "string" ? source : textIn(source.bytes, r);
   return { rows: text === undefined ? undefined : readText(text, isTable, r), isTable };
 }
@@ -84,12 +86,12 @@ export const isOfBets = ({ method }: Game) => method === "integers" || method ==
  * It throws if no answer can help.
  */
 export async function importList(source: Source, answers: Answers = {}, game: Game = {}): Promise<Imported> {
-  return importBy(false, source, answers, game);
+  return importBy({}, source, answers, game);
 }
 
-export function importBy(former: boolean, source: Source, answers: Answers, game: Game, stated = false): Imported {
+export function importBy(manner: Manner, source: Source, answers: Answers, game: Game): Imported {
   const isBets = isOfBets(game);
-  const r = new Reading(isBets ? { ...answers, separator: NONE } : answers, game, former, stated);
+  const r = new Reading(isBets ? { ...answers, separator: NONE } : answers, game, manner);
   const { rows, isTable } = rowsIn(source, r);
   check(!rows || rows.length > 0, "the list has no entrants");
   const missing = [...(answers.keep ?? []), ...(answers.drop ?? [])];

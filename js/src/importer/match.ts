@@ -107,7 +107,8 @@ class Search {
     const [{ former = false, rowByRow = false, says }, planned] = [this.way, rules.entrants!];
     if (this.tries <= 0) return undefined;
     this.tries--;
-    const found = unlessRefused(() => importBy(former, source, answers, rules, says?.hasRows));
+    const manner = { former, asksLess: !says, stated: says?.hasRows };
+    const found = unlessRefused(() => importBy(manner, source, answers, rules));
     if (!found) return undefined;
     const { file, entrants, doubts, layout, columns } = found;
     this.columns = Math.max(this.columns, columns.length);
@@ -137,7 +138,7 @@ function mayBeBound(usual: Search, stated = usual): boolean {
   const named = way.says?.answers.encoding;
   return (named ? [named, "utf-8"] : [undefined]).some((encoding) =>
     [NONE, ...SEPARATORS].some((separator) => {
-      const r = new Reading({ encoding, separator }, {}, false);
+      const r = new Reading({ encoding, separator }, {}, {});
       const rows = unlessRefused(() => rowsIn(source, r).rows) ?? [];
       const others = rows.filter(({ cells }) => !cells.filter(Boolean).every(isTitle)).length;
       const mayBeList = others <= count && count <= rows.length;

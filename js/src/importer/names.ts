@@ -3,7 +3,7 @@ import { hasFigures, keysOf, most, titleOf } from "./cells.js";
 import type { Contents } from "./contents.js";
 import { hasWord, NAME, OTHER, PART } from "./titles.js";
 
-const isOneWord = (cell: string) => !/[ \u3000]/.test(cell) && !hasFigures(cell);
+export const isOneWord = (cell: string) => !/[ \u3000]/.test(cell) && !hasFigures(cell);
 const hasNameWord = ({ titles }: Contents, i: number) => hasWord(titles[i], NAME, PART);
 
 /** Whether two columns look like first and last names. */

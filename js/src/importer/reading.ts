@@ -70,6 +70,9 @@ export interface Entry {
 }
 
 export const NONE = "none";
+/** The answer that tickets stand beside the name in its own cell, as in "Ann Lee x3". */
+export const IN_NAME = "in-name";
+export const isColumn = (answer = NONE) => answer !== NONE && answer !== IN_NAME;
 export const AN_ENTRANT = "it is an entrant";
 
 export function withAnswer(answers: Answers, answer: Answers): Answers {
@@ -80,6 +83,22 @@ export function withAnswer(answers: Answers, answer: Answers): Answers {
 }
 
 export const textOf = (row: Row) => row.cells.filter(Boolean).join(" | ");
+
+/** How a checker's reading differs from an organiser's. */
+export interface Manner {
+  /**
+   * For checking the plans of the first release that imported. It read cells as they are stored, judged columns by a
+   * sample, and asked less.
+   */
+  former?: boolean;
+  /**
+   * For checking a plan that does not say how its file was read. The releases that never said so took a role for a
+   * title, a group's count for an entrant, and each line of a pasted cell for a name.
+   */
+  asksLess?: boolean;
+  /** Every row counts that the answers do not drop. */
+  stated?: boolean;
+}
 
 export class Reading {
   readonly doubts: Doubt[] = [];
@@ -97,20 +116,18 @@ export class Reading {
   elsewhere: Row[] = [];
   /** The names of all its sheets that have text. */
   sheets: string[] = [];
+  readonly former: boolean;
+  readonly asksLess: boolean;
+  readonly stated: boolean;
   readonly #keep: Set<number>;
   readonly #drop: Set<number>;
 
   constructor(
     readonly answers: Answers,
     readonly game: Game,
-    /**
-     * This is for checking the plans of the first release that imported. It read cells as they are stored, judged
-     * columns by a sample, and asked less.
-     */
-    readonly former: boolean,
-    /** Every row counts that the answers do not drop. */
-    readonly stated = false,
+    { former = false, asksLess = false, stated = false }: Manner,
   ) {
+    [this.former, this.asksLess, this.stated] = [former, asksLess, stated];
     this.settled = { ...answers };
     [this.#keep, this.#drop] = [new Set(answers.keep), new Set(answers.drop)];
   }

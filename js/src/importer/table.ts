@@ -17,6 +17,9 @@ export const TOO_MANY_CELLS = "the file has more than 10,000,000 cells";
 const ENCODINGS = "windows-1252 windows-1250 windows-1251 macintosh shift_jis gb18030 big5 euc-kr".split(" ");
 export const SEPARATORS = ["\t", ";", ",", "|"];
 
+/** A spreadsheet quotes a cell that has a line break, also when it copies a single column. */
+const BROKEN_CELL = /(?<![^\n])"[^"\n]*(?:""[^"\n]*)*\n[^"]*(?:""[^"]*)*"(?![^\n])/;
+
 const MARKS: Record<string, string> = { "255,254": "utf-16le", "254,255": "utf-16be", "239,187,191": "utf-8" };
 
 function decode(bytes: Uint8Array, encoding: string, former = false): string {
@@ -141,7 +144,9 @@ export function readText(source: string, isTable: boolean, r: Reading): Row[] {
     r.leave({ number: 1, cells: [declared[0].trim()] }, "title", NAMES_SEPARATOR);
     text = text.slice(declared[0].length - 1);
   }
-  const separator = r.answers.separator ?? declared?.[1] ?? separatorOf(text, isTable, r);
+  const given = r.answers.separator ?? declared?.[1];
+  let separator = given ?? separatorOf(text, isTable, r);
+  if (!given && separator === NONE && r.doubts.length === 0 && !r.asksLess && BROKEN_CELL.test(text)) separator = "\t";
   check(separator === NONE || SEPARATORS.includes(separator), "a separator is a comma, a semicolon, a bar or a tab");
   r.settled.separator = separator;
   let cells = 0;

@@ -7,6 +7,8 @@ export const PART = /^((first|given|middle|last|family|sur|fore|vor|nach)name|pr
 export const TICKETS = /^(weight|tickets|entries|chances|quantity)$/;
 export const SEED = /^seed(s|ing)?$/;
 export const OTHER = /^(email(address)?|id|ticket)$/;
+/** These may as well say what each entrant is. */
+export const ROLE = /^((entrant|participant|player|team|ticket|seed)s?|teilnehmer)$/;
 /** A list's title may be shaped just like a name. These words only add to what the shapes find. */
 export const OCCASION = /\b(raffle|draw|lottery|tombola|giveaway|list|entrants|participants)\b/i;
 

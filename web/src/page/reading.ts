@@ -60,6 +60,7 @@ function showControls({ columns, reading }: Pick<Reading, "columns" | "reading">
       new Option(none, "none"),
       ...places.map(([title, value]) => new Option(`${some} “${title}”`, value)),
     );
+    if (value === "in-name") select(id!).add(new Option("As many as beside each name", value));
     select(id!).value = value ?? "none";
   }
   byId("columns").hidden = columns.length < 2;

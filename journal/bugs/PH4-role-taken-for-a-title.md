@@ -1,0 +1,9 @@
+# PH4: An entrant with a role was taken for the header
+
+**State:** fixed. **Found by:** a tester. **Tests:** `addRoles` in the shared cases
+
+**How it showed.** Twelve pasted rows of a name, a tab and "Participant" gave a header, and lost the first entrant.
+
+**The cause.** One known word settled the header, wherever it stood.
+
+**The fix.** A word that may be a role settles nothing if it comes again in its column, or follows a cell that is shaped like those below. [The design](../asking-before-drawing.md) has the options.
