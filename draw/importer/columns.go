@@ -62,14 +62,19 @@ func isColumn(answer string) bool     { return answer != "" && answer != None &&
 func isTitleGiven(column string) bool { return isColumn(column) && !isDigits(column) }
 
 // mayBeRole reports whether a cell's word may describe its row, as in "Ann Lee, Player", and not its column. Such
-// a word comes again in its column, or follows a cell that is shaped like those below it.
+// a word comes again in its column, or is a role that follows a cell that is shaped like those below it.
 func mayBeRole(w row, column int, top []row) bool {
-	hasRole := func(w row) bool { return w.filled() > 1 && roleTitle.MatchString(titleOf(w.cell(column))) }
-	isRival := func(other row) bool { return hasRole(other) && titleOf(other.text()) != titleOf(w.text()) }
-	last, before := top[len(top)-1], w.cell(column-1)
-	followsName := before != "" && !hasWord(before, isTitle) && !last.hasData() &&
-		isOneWord(before) == isOneWord(last.cell(column-1))
-	return hasRole(w) && (followsName || slices.ContainsFunc(top, isRival))
+	word, before := titleOf(w.cell(column)), w.cell(column-1)
+	isRole := roleTitle.MatchString(word)
+	isRival := func(other row) bool {
+		theirs := titleOf(other.cell(column))
+		return (theirs == word || (isRole && roleTitle.MatchString(theirs))) && other.filled() > 1 &&
+			titleOf(other.text()) != titleOf(w.text())
+	}
+	isAlike := func(other row) bool { return isOneWord(before) == isOneWord(other.cell(column-1)) }
+	followsName := isRole && before != "" && !hasWord(before, isTitle) && !top[len(top)-1].hasData() &&
+		most(filter(top, func(other row) bool { return other.number > w.number }), isAlike)
+	return w.filled() > 1 && (followsName || slices.ContainsFunc(top, isRival))
 }
 
 func (r *reading) headerOf(rows []row, isTable bool) (row, error) {

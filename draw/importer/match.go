@@ -52,6 +52,8 @@ func Find(source Source, answers Answers, plan *draw.Plan) (*Result, *draw.List,
 	}
 	if found.result != nil {
 		return found.result, found.list, nil
+	} else if !reflect.DeepEqual(answers, Answers{}) { // which may have been wrong
+		return Find(source, Answers{}, plan)
 	} else if mayBeBound(stated, usual) {
 		return nil, nil, ErrCannotTell
 	}
@@ -67,26 +69,29 @@ func Match(source Source, answers Answers, plan *draw.Plan) (*Result, *draw.List
 // mayBeBound reports whether answers that two searches did not try could make their file one that its plan binds.
 func mayBeBound(stated, usual *search) bool {
 	source, planned := usual.source, usual.plan.Entrants
-	if len(source.Data) > MaxBytes {
+	isBook := isWorkbook(source.Data)
+	if len(source.Data) > MaxBytes || (isBook && stated.gaveList) {
 		return false
-	} else if isWorkbook(source.Data) { // whose bytes change whenever it is saved
-		return !stated.gaveList
 	}
 	// A file that holds only its list uses every column. Of so few, every choice has been tried.
 	isSettled := stated.gaveList ||
 		(usual.tries > 0 && (usual.columns <= 2 || (usual.columns == 3 && planned.Weight > planned.Count)))
-	encodings := []string{""}
-	if stated.says != nil && stated.says.Encoding != "" {
+	encodings, signs := []string{"", draw.Windows1252}, append([]string{None}, separators...)
+	if isBook {
+		encodings, signs = encodings[:1], signs[:1]
+	} else if stated.says != nil && stated.says.Encoding != "" {
 		encodings = []string{stated.says.Encoding, "utf-8"}
 	}
 	for _, encoding := range encodings {
-		for _, separator := range append([]string{None}, separators...) {
+		for _, separator := range signs {
 			r := &reading{Answers: Answers{Encoding: encoding, Separator: separator}, Result: new(Result)}
-			r.joined = map[int]bool{}
-			rows, _ := r.readText(source.Data, true) // a failure gives none
-			others := count(rows, func(w row) bool { return count(filter(w.cells, isFilled), isTitle) < w.filled() })
-			mayBeList := uint64(others) <= planned.Count && planned.Count <= uint64(len(rows))
-			if len(r.Doubts) > 0 || (mayBeList && !isSettled) || hashOf(rows, nil) == planned.Source {
+			r.joined, r.former = map[int]bool{}, isBook // which refuses the least, and gives cells as they are hashed
+			rows, _, _ := r.rowsIn(source)              // a failure gives none
+			others := uint64(count(rows, func(w row) bool { return count(filter(w.cells, isFilled), isTitle) < w.filled() }))
+			mayBeList := others <= planned.Count && planned.Count <= uint64(len(rows))
+			// A workbook's bytes change whenever it is saved, so no hash tells which of its rows may have been left out.
+			mayHoldList := isBook && others > planned.Count && isOfWorkbook(planned.Source)
+			if len(r.Doubts) > 0 || (mayBeList && !isSettled) || mayHoldList || hashOf(rows, nil) == planned.Source {
 				return true
 			}
 		}
@@ -94,19 +99,20 @@ func mayBeBound(stated, usual *search) bool {
 	return false
 }
 
-// fromStatement lets the file have been saved again with another separator or encoding.
+// fromStatement lets the file have been saved again with another separator or encoding, or with its header moved.
 func (s *search) fromStatement() bool {
 	if s.says == nil {
 		return false
 	}
 	s.stated = s.says.hasRows
-	resaved := s.says.Answers
-	resaved.Encoding, resaved.Separator = "", ""
-	return s.from(s.says.Answers, false) || s.from(resaved, false)
+	resaved, moved := s.says.Answers, s.says.Answers
+	resaved.Encoding, resaved.Separator, moved.Header = "", "", nil
+	hasHeader := s.says.Header != nil && *s.says.Header > 0
+	return s.from(s.says.Answers, false) || s.from(resaved, false) || (hasHeader && s.from(moved, false))
 }
 
 // fromChoices tries what the organiser may have chosen though nothing asked: a column for the tickets and one or two
-// for the name, or else a column of seeds, a separator, or no header.
+// for the name, or else a column of seeds, a separator, no header, or the encoding that scripts often name.
 func (s *search) fromChoices(answers Answers) bool {
 	all := each(upTo(s.columns), answerFor)
 	for _, second := range append([]string{""}, all...) {
@@ -124,7 +130,7 @@ func (s *search) fromChoices(answers Answers) bool {
 	}
 	others := slices.Concat(each(all, func(column string) Answers { return Answers{Seed: column} }),
 		each(separators, func(sign string) Answers { return Answers{Separator: sign} }),
-		[]Answers{{Separator: None}, {Header: new(0)}})
+		[]Answers{{Separator: None}, {Header: new(0)}, {Encoding: draw.Windows1252}})
 	return slices.ContainsFunc(others, func(chosen Answers) bool { return s.from(answers.With(chosen), false) })
 }
 

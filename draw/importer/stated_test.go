@@ -97,6 +97,26 @@ func TestEachPlanAndFileHasItsVerdict(t *testing.T) {
 	add("a second sheet.xlsx", book("Bo", ""), Answers{Sheet: "Ward 9", Drop: []int{3}}, draw.Rules{}, map[string]string{
 		book("Bo", ""): "bound unknown", book("Bo", " "): "unbound unknown", book("Zed", ""): "false unknown",
 	})
+	rows := func(names ...string) string { return sheet(append([]string{"Name"}, names...)...) }
+	file = workbook("A", rows("Ann", "Bo", "Cy"))
+	add("one sheet.xlsx", file, Answers{}, draw.Rules{}, map[string]string{
+		file: "bound bound", file[:len(file)/2]: "false false",
+		workbook("A", rows("Ann", "Zed", "Cy")): "false false", workbook("A", rows("Ann", "Cy")): "false false",
+	})
+	file = workbook("A", rows("Ann", "Bo", "Cy", "Di", "Ed", "Fay", "Gil", "Hal", "Ivy"))
+	add("one sheet with a dropped row.xlsx", file, Answers{Drop: []int{6}}, draw.Rules{}, map[string]string{
+		file: "bound unknown", workbook("A", rows("Ann", "Bo", "Cy", "Di", "Ed", "Fay", "Gil", "Hal", "Ivy")+" "): "unbound unknown",
+	})
+	file = "Name\nAnn Lee x2\nBob Ray x3\nCy Day\n"
+	add("tickets in the names.csv", file, Answers{Tickets: InName}, draw.Rules{}, map[string]string{
+		file: "bound false", "\n" + file: "bound false", with(file, "x3", "x4"): "false false", // no earlier release read these
+	})
+	file = "Zoë Lee\nBob Ray\nCy Day\n"
+	add("UTF-8 that was read as Windows-1252.txt", file, Answers{Encoding: "windows-1252"}, draw.Rules{},
+		map[string]string{file: "bound bound", with(file, "Ray", "Roy"): "false false"})
+	file = "Name,Town\nZoë Lee,Ely\nStaff Member,Ayr\nCy Day,Rye\n"
+	add("the same with a dropped row.csv", file, Answers{Encoding: "windows-1252", Names: []string{"1"}, Drop: []int{3}},
+		draw.Rules{}, map[string]string{file: "bound unknown"})
 	file = "Club draw\nTeam,Town\nLions,Ely\nBYE,Ayr\nBears,Rye\nWolves,Ware\n"
 	add("a title and a bye that count.csv", file, Answers{Names: []string{"1"}, Keep: []int{1, 4}},
 		draw.Rules{Method: draw.Bracket}, map[string]string{file: "bound unknown"})
@@ -134,6 +154,17 @@ func TestALargeFileIsReadAsItsPlanStates(t *testing.T) {
 		t.Errorf("the plan states %q", plan.Entrants.Reading)
 	} else if statedAlone(source, plan) == nil || verdictOn(source, plan) != "bound" {
 		t.Error("the file is not read as its plan states")
+	}
+}
+
+func TestWrongAnswersDoNotMakeATrueFileFalse(t *testing.T) {
+	source := Source{"a.csv", []byte("name,weight\nAnn Lee,2\nBob Ray,3\nCy Day,1\n")}
+	plan := planOf(must(Import(source, Answers{}, draw.Rules{})), draw.Rules{})
+	plan.Entrants.Reading = ""
+	for _, wrong := range []Answers{{Header: new(2)}, {Drop: []int{3}}, {Drop: []int{9}}, {Encoding: "utf-16le"}} {
+		if _, _, err := Find(source, wrong, plan); err != nil {
+			t.Errorf("%+v: %v", wrong, err)
+		}
 	}
 }
 

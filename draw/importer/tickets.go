@@ -30,14 +30,16 @@ var namesWithTickets = []*regexp.Regexp{
 	regexp.MustCompile(`^(?P<name>.+?),? (?P<n>\d{1,6}) ?[xX×]$`),
 	regexp.MustCompile(`^(?P<n>\d{1,6}) ?[xX×] (?P<name>.+)$`),
 	regexp.MustCompile(`^(?P<name>.+?) ?[(\[][xX×]? ?(?P<n>\d{1,3}) ?\p{L}*×?[)\]]$`),
+	regexp.MustCompile(`^(?P<name>.+?)(?:[,:]| [-–])? [xX×]?(?P<n>\d{1,6}) (?:tickets?|entry|entries)$`),
 	regexp.MustCompile(`^(?P<name>.+?)(?: ?[:=] ?| [-–] )(?P<n>\d{1,3})(?: \p{L}+)?$`),
 }
 
 // shapeOf returns the place of the pattern that finds tickets in a name, or −1.
 func shapeOf(name string) int {
 	has := func(sign string) bool { return strings.Contains(name, sign) }
-	hasSign := strings.ContainsAny(name, "xX*([:=") || has("×") || has("- ") || has("– ")
-	if !hasSign || !holdsDigit(name) || isAddress(name) { // which spares most names the patterns
+	hasSign := strings.ContainsAny(name, "xX*([:=") || has("×") || has("- ") || has("– ") || has(" ticket") || has(" entr")
+	isBareAddress := isAddress(name) && !strings.ContainsAny(name, " ([:=×")
+	if !hasSign || !holdsDigit(name) || isBareAddress { // which spares most names the patterns
 		return -1
 	}
 	return slices.IndexFunc(namesWithTickets, func(shape *regexp.Regexp) bool { return shape.MatchString(name) })

@@ -17,6 +17,8 @@ func addRoles(add adder) {
 	add("a role beside each name, as said", pasted, three, Answers{Header: new(0), Names: []string{"1"}})
 	add("a role before each name", "Player\tAnn Lee\nPlayer\tBo Wu\n", "? header 1")
 	add("a role that comes once.csv", "Ann Lee,Player\nBo Wu,Coach\nCy Rao,Referee\n", "? header 1")
+	add("a role that comes once, and one short name.csv", "Ann Lee,Team\nBo Wu,Solo\nCy Rao,Solo\nDi,Solo\n", "? header 1, names")
+	add("a way to reach each.csv", "Ann Lee,Email\nBo Wu,Phone\nCy Rao,Email\nDi Fox,Post\n", "? header 1, names")
 	add("roles under unknown titles.csv", "Member,Role\nAnn Lee,Player\nBo Wu,Player\nCy Rao,Coach\n", "? header 1, names")
 	add("roles under a known title.csv", "Name,Role,Kind\nAnn Lee,Player,Team\nBo Wu,Player,Team\nCy Rao,Coach,Solo\n",
 		three+" | header 1")
@@ -53,11 +55,16 @@ func addGroups(add adder) {
 }
 
 func addTyped(add adder) {
-	for _, form := range []string{"Bo Wu x3", "Bo Wu X 3", "Bo Wu ×3", "Bo Wu 3x", "3x Bo Wu", "Bo Wu (3)", "Bo Wu (x3)", "Bo Wu [3 tickets]"} {
+	for _, form := range []string{
+		"Bo Wu x3", "Bo Wu X 3", "Bo Wu ×3", "Bo Wu 3x", "3x Bo Wu", "Bo Wu (3)", "Bo Wu (x3)", "Bo Wu [3 tickets]",
+		"Bo Wu 3 tickets", "Bo Wu x3 tickets", "Bo Wu - 3 entries",
+	} {
 		list := "Ann Lee\n" + form + "\nCy Rao\n"
 		add("tickets as in "+form, list, "? tickets")
 		add("tickets as in "+form+", as said", list, "Ann Lee 1, Bo Wu 3, Cy Rao 1", Answers{Tickets: InName})
 	}
+	add("tickets beside an address", "ann@x.org x3\nbo7@x.org\ncy@x.org\n", "? tickets")
+	add("tickets beside handles", "@ann x3\n@bo (2)\n@cy (4)\n", "@ann 3, @bo 2, @cy 4", Answers{Tickets: InName})
 	add("a number that is part of a name", "Ann Lee\nBo Wu (3)\nCy Rao\n", "Ann Lee 1, Bo Wu (3) 1, Cy Rao 1", Answers{Tickets: None})
 	add("tickets after a dash", "Ann - 2\nBo - 3\nCy - 2\n", "Ann 2, Bo 3, Cy 2", Answers{Tickets: InName})
 	add("tickets in names that repeat", "Ann x2\nBo\nAnn\nCy\n", "Ann 3, Bo 1, Cy 1 | repeat 3", Answers{Tickets: InName, Repeats: "add"})

@@ -7,7 +7,7 @@ import { importList } from "../../js/dist/importer/index.js";
 import { Client } from "../../js/dist/index.js";
 import { knownBug } from "../../js/test/known.js";
 import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
-import { catchDownloads, drop, launch, open, removeFiles, sees } from "./browser.js";
+import { answer, catchDownloads, drop, launch, open, removeFiles, sees } from "./browser.js";
 
 const NAMES = ["Amara", "Bruno", "Chen", "Dalia", "Emeka", "Farah"];
 const LIST = NAMES.join("\n");
@@ -51,6 +51,27 @@ describe("what a reader gives", { timeout: 300_000, concurrency: 3 }, () => {
     await drop(page, { "sales.csv": table });
     await sees(page, "#verdict :is(.good, .bad)", "This draw checks out");
     await sees(page, ".steps", 'names from "Email"');
+  });
+
+  test("is green for pasted names with their tickets, once the organiser has said what those are", async (t) => {
+    const pasted = 'Ann Lee x3\n"Ben\nSilva"\nCai Wei (2)\nDee Fox\n';
+    const page = await open(t, browser, url, { script: catchDownloads });
+    await page.fill("#pasted", pasted);
+    await page.fill("#title", "Fair");
+    await sees(page, ".questions", "number of tickets?");
+    await page.click("#register");
+    await sees(page, "#planning", "First answer the questions");
+    await answer(page, /beside the names, so .Ann Lee x3. gives .Ann Lee. 3/);
+    await sees(page, "#reading", /^4 entrants.* 7 /);
+    await page.click("#register");
+    await page.goto(await page.inputValue(".mine [id^=link-]"));
+    await client.wait((await client.finalStamp(await page.innerText("#draw-id"))).round);
+    await drop(page, { "pasted.txt": pasted });
+    await sees(page, "#files", /pasted\.txt.*(checked|refused)/);
+    await sees(page, "#verdict :is(.good, .bad)", "This draw checks out");
+    await sees(page, ".steps", "beside");
+    await drop(page, { "more.txt": pasted.replace("x3", "x4") });
+    await sees(page, "#verdict .bad", /differs.*more\.txt/);
   });
 
   for (const [what, table, answers, shown, game] of [

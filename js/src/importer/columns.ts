@@ -42,18 +42,24 @@ const isData = (cell: string) => cell.includes("@") || isNumber(cell);
 
 /**
  * Whether a cell's word may describe its row, as in "Ann Lee, Player", and not its column. Such a word comes again in
- * its column, or follows a cell that is shaped like those below it.
+ * its column, or is a role that follows a cell that is shaped like those below it.
  */
 function mayBeRole(row: Row, column: number, top: Row[]): boolean {
-  const hasRole = (row: Row) => filled(row) > 1 && ROLE.test(titleOf(row.cells[column] ?? ""));
-  const isRival = (other: Row) => hasRole(other) && titleOf(textOf(other)) !== titleOf(textOf(row));
-  const [last, before] = [top.at(-1)!, row.cells[column - 1]];
+  const [word, before] = [titleOf(row.cells[column]), row.cells[column - 1]];
+  const isRole = ROLE.test(word);
+  const isRival = (other: Row) => {
+    const theirs = titleOf(other.cells[column] ?? "");
+    const isSuch = theirs === word || (isRole && ROLE.test(theirs));
+    return isSuch && filled(other) > 1 && titleOf(textOf(other)) !== titleOf(textOf(row));
+  };
+  const below = top.filter(({ number }) => number > row.number);
   const followsName =
+    isRole &&
     !!before &&
     !hasWord(before, ...TITLES) &&
-    !last.cells.some(isData) &&
-    isOneWord(before) === isOneWord(last.cells[column - 1] ?? "");
-  return hasRole(row) && (followsName || top.some(isRival));
+    !top.at(-1)!.cells.some(isData) &&
+    most(below, ({ cells }) => isOneWord(before) === isOneWord(cells[column - 1] ?? ""));
+  return filled(row) > 1 && (followsName || top.some(isRival));
 }
 
 function headerOf(rows: Row[], isTable: boolean, r: Reading): Row | undefined {

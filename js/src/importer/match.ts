@@ -16,6 +16,8 @@ import { isWorkbook } from "./workbook.js";
 
 const DIFFERS = "a name, a number of tickets or a row differs from the plan's list";
 
+const WINDOWS = "windows-1252";
+
 /** The search ends after so many imports, or so many bytes in all, which take a few seconds. */
 const [MOST_TRIES, MOST_BYTES, LEAST_TRIES] = [3000, 30_000_000, 12];
 
@@ -34,7 +36,7 @@ function* answersTo({ doubts }: Imported, { rest }: Answers, rowByRow: boolean, 
 
 /**
  * What the organiser may have chosen, though nothing asked: a column for the tickets and one or two for the name, or else
- * a column of seeds, a separator, or no header.
+ * a column of seeds, a separator, no header, or the encoding that scripts often name.
  */
 function* choicesAmong(columns: number): Generator<Answers> {
   const all = Array.from({ length: columns }, (_, i) => String(i + 1));
@@ -44,7 +46,7 @@ function* choicesAmong(columns: number): Generator<Answers> {
   }
   yield* all.map((seed) => ({ seed }));
   yield* [...SEPARATORS, NONE].map((separator) => ({ separator }));
-  yield { header: 0 };
+  yield* [{ header: 0 }, { encoding: WINDOWS }];
 }
 
 /** The first and last entrants that an organiser may have left out on being shown them. */
@@ -91,8 +93,11 @@ class Search {
 
   run(): Imported | undefined {
     const { answers } = this.way.says ?? {};
-    // The file may have been saved again with another separator or encoding.
-    if (answers) return this.from(answers) ?? this.from({ ...answers, encoding: undefined, separator: undefined });
+    // The file may have been saved again with another separator or encoding, or with its header moved.
+    if (answers) {
+      const found = this.from(answers) ?? this.from({ ...answers, encoding: undefined, separator: undefined });
+      return found ?? (answers.header ? this.from({ ...answers, header: undefined }) : undefined);
+    }
     let matched = this.from({});
     for (const choice of choicesAmong(this.columns)) {
       if (matched || this.tries <= 0) break;
@@ -131,18 +136,22 @@ function mayBeBound(usual: Search, stated = usual): boolean {
   const [{ source, rules, by, tries, columns }, { gaveList, way }] = [usual, stated];
   const { count, weight } = rules.entrants!;
   if ("layout" in by) return true; // a claim does not show what else it binds
-  if (sizeOf(source) > MAX_BYTES) return false;
-  if (typeof source !== "string" && isWorkbook(source.bytes)) return !gaveList; // each saving changes its bytes
+  const isBook = typeof source !== "string" && isWorkbook(source.bytes);
+  if (sizeOf(source) > MAX_BYTES || (isBook && gaveList)) return false;
   // A file that holds only its list uses every column. Of so few, every choice has been tried.
   const isSettled = gaveList || (tries > 0 && columns <= (weight > count ? 3 : 2));
   const named = way.says?.answers.encoding;
-  return (named ? [named, "utf-8"] : [undefined]).some((encoding) =>
-    [NONE, ...SEPARATORS].some((separator) => {
-      const r = new Reading({ encoding, separator }, {}, {});
+  return (isBook ? [undefined] : named ? [named, "utf-8"] : [undefined, WINDOWS]).some((encoding) =>
+    [NONE, ...(isBook ? [] : SEPARATORS)].some((separator) => {
+      // The former rules refuse the fewest workbooks, and give their cells as they are hashed.
+      const r = new Reading({ encoding, separator }, {}, { former: isBook });
       const rows = unlessRefused(() => rowsIn(source, r).rows) ?? [];
       const others = rows.filter(({ cells }) => !cells.filter(Boolean).every(isTitle)).length;
       const mayBeList = others <= count && count <= rows.length;
-      return r.doubts.length > 0 || (mayBeList && !isSettled) || by.entrants!.source === hashOf(rows, []);
+      // A workbook's bytes change whenever it is saved, so no hash tells which of its rows may have been left out.
+      const mayHoldList = isBook && others > count && isOfWorkbook(by.entrants!.source);
+      const isSource = by.entrants!.source === hashOf(rows, []);
+      return r.doubts.length > 0 || (mayBeList && !isSettled) || mayHoldList || isSource;
     }),
   );
 }

@@ -20,11 +20,12 @@ const NAMES_WITH_TICKETS = [
   /^(?<name>.+?),? (?<n>\d{1,6}) ?[xX×]$/u,
   /^(?<n>\d{1,6}) ?[xX×] (?<name>.+)$/u,
   /^(?<name>.+?) ?[([][xX×]? ?(?<n>\d{1,3}) ?\p{L}*×?[)\]]$/u,
+  /^(?<name>.+?)(?:[,:]| [-–])? [xX×]?(?<n>\d{1,6}) (?:tickets?|entry|entries)$/u,
   /^(?<name>.+?)(?: ?[:=] ?| [-–] )(?<n>\d{1,3})(?: \p{L}+)?$/u,
 ];
 
 const shapeOf = (name: string) =>
-  /\d/.test(name) && /[xX×*([:=–]| - /.test(name) && !name.includes("@")
+  /\d/.test(name) && /[xX×*([:=–]| - | ticket| entr/.test(name) && (!name.includes("@") || /[ ([:=×]/.test(name))
     ? NAMES_WITH_TICKETS.find((shape) => shape.test(name))
     : undefined;
 
