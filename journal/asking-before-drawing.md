@@ -54,3 +54,21 @@ These are medians of three alternating runs, on two cores of a busy machine.
 | importing a million names; a million rows with tickets | 1.03 s; 1.86 s | 1.10 s; 1.91 s |
 
 The check costs 1.4 µs of CPU for a bet, and runs on every core. It runs after the hashing, and not with it. The first form of the search for typed tickets made imports 10 to 20% slower, until it looked for the signs first.
+
+## An independent test
+The lists of both trials gave the right questions. A tester's own lists found four more that gave the wrong entrants unasked. All are now shared cases, and no earlier case changed.
+
+| list | what happened | the rule now |
+| --- | --- | --- |
+| "Ann Lee, Email" above "Phone" and "Email" | Ann was the header. | Any known word that comes again in its column settles nothing, be it a role or not. |
+| "Ann Lee, Team", where the last name had one word | Ann was the header. | A cell's shape is compared with most of those below, and not with the last. |
+| "ann@x.org x3", "@ann x3" | One ticket. | Only an address with nothing beside it is spared the patterns. |
+| "Bo Wu 3 tickets", "Bo Wu x3 tickets" | One ticket. | They have a pattern. |
+
+A role in the first column that comes only once is still taken for a title, since "Player, Ann Lee" is shaped just like "Player, Home Club". The row is shown as the header.
+Plans now state `in-name`, so a later release must not change what these patterns give.
+
+Thirteen files of bets were each tried small and too large to import, with a byte order mark, CRLF, commas, quotes, a header and so on. No slip passed at either size. Only the large ones refuse tabs, UTF-16 and a no-break space, and they name the line.
+Cells of 200,000 characters that nearly fit the new patterns took at most 0.4 s in TypeScript (measured).
+
+Each rule was taken out in turn, and a test failed for each but `asksLess`: the search found its files by other answers. That test now has a table whose counts and whose error do not share one fate.

@@ -51,3 +51,22 @@ It now sorts them by their bytes, so the verdict is a function of the set by con
 
 [PH3](bugs/PH3-earlier-draw-stays-behind.md) is about what is in the set. Putting files away at every look-up would have been simplest. But "these files, and that ID" is just how a rigged receipt is caught, and a lotto's page would then be green beside it.
 So only a draw that the reader has settled by its own ID makes way.
+
+## An independent test
+
+A tester made small random tables, imported each with random answers, and checked the file itself and three changes of it, by today's plan or by an earlier release's.
+No changed file passed, and no file failed its own stated plan. TypeScript gave Go's result for each of over 4,000 imports and checks, and a claim alone never gave a stronger verdict than its plan.
+Receipts that `e9cccf82` made of seven lists kept every green, and their forged plain lists stayed red. But four verdicts were wrong, and each now has a test:
+
+| the file | was | what changed |
+| --- | --- | --- |
+| A true one with tickets beside its names, after a blank line moved its header | red | The statement is also tried with the header found afresh. The search behind it uses the older rules, which have no such tickets. |
+| A true one of an earlier plan, with a wrong flag such as `--drop-row` | red | "Every choice has been tried" held only for those flags. A failed search begins again without them. |
+| A true one in UTF-8 of an earlier plan, which its organiser had read as Windows-1252 | red | That encoding is among the choices, since scripts name it. |
+| A workbook of an earlier plan with a changed name, or a damaged one | amber, and red in `e9cccf82` | A workbook is now judged as a text is, by its rows and columns. |
+
+**What stays amber for an earlier plan** is a changed workbook with several sheets, spare rows, an unknown title or spare columns, a changed file that is not in Unicode, and a wide table with no spare row.
+An honest file can look just so: it was saved again, or read in an encoding or by columns that no search tries. So red would only be a guess. Neither verdict is success, the plain list settles it, and no stored file lost a green.
+
+One true file is still red ([PH14](bugs/PH14-misread-file-of-an-earlier-plan.md)). So is one with tickets beside its names, once a blank line makes its `sep=` line a row.
+A failed search can also take far more than a few seconds. For a changed table of 120 rows with repeats, it had not ended after 13 s of CPU on a busy machine, in `e9cccf82` as now (measured).

@@ -33,3 +33,14 @@ func TestARowInWhiteIsNotDrawnUnasked(t *testing.T) {
 		t.Error("a row that nobody can see is drawn unasked")
 	}
 }
+
+func TestAFileThatAnEarlierPlanMisreadIsNotCalledFalse(t *testing.T) {
+	if known.Bug(t, "PH14", "is called false") {
+		return
+	}
+	source := Source{"a.txt", []byte("Zoë Lee\nBob Ray\nCy Day\n")}
+	plan := planOf(must(Import(source, Answers{Encoding: "macintosh"}, draw.Rules{})), draw.Rules{})
+	if plan.Entrants.Reading = ""; verdictOn(source, plan) == "false" {
+		t.Error("the organiser's own file is called false")
+	}
+}

@@ -112,6 +112,7 @@ func TestAPlanThatWasMadeWithNoSuchQuestionIsStillFoundInItsFile(t *testing.T) {
 	counted, _ := classes("A%d", "Anzahl %s;%d", false, 4, 3, 5, 4, 3, 5, 4, 3, 5, 4, 3, 5, 4, 3)
 	for _, file := range []string{
 		"Member\tRole\nAnn Lee\tPlayer\nBo Wu\tPlayer\nCy Rao\tCoach\n", counted + "\nGesamt;55",
+		strings.Replace(counted, "Anzahl A12", "#N/A;A12\nAnzahl A12", 1), // the counts and that row do not share one fate
 		"Ann Lee\nBo Wu x3\nCy Rao\n", "Amy Oka\n\"Ben K\nSilva J\"\nCai Wei\n",
 	} {
 		source := Source{"a.txt", []byte(file)}

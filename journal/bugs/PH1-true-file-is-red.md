@@ -8,4 +8,4 @@
 
 **Fix.** [A plan says how its file was read.](../saying-how-a-file-was-read.md) Where a checker must still search, it calls a file false only if no answers could make it one that the plan binds.
 
-**Cost.** Older checkers refuse the new plans of imported lists. For an older plan, a changed workbook, or a changed file that is not in Unicode, is now amber where it was red.
+**Cost.** Older checkers refuse the new plans of imported lists. For an older plan, some changed files are now amber where they were red: [those that may be honest](../saying-how-a-file-was-read.md#an-independent-test).

@@ -6,4 +6,4 @@
 
 **The cause.** One known word settled the header, wherever it stood.
 
-**The fix.** A word that may be a role settles nothing if it comes again in its column, or follows a cell that is shaped like those below. [The design](../asking-before-drawing.md) has the options.
+**The fix.** A known word settles nothing if it comes again in its column, or if it may be a role and follows a cell that is shaped like most below. [The design](../asking-before-drawing.md) has the options.

@@ -1,6 +1,6 @@
 # PH6: Typed tickets were ignored, and a pasted cell gave two entrants
 
-**State:** fixed. **Found by:** a tester. **Tests:** `addTyped` in the shared cases
+**State:** fixed. **Found by:** a tester. **Tests:** `addTyped` in the shared cases, `web/test/given.test.js`
 
 **How it showed.** "Ann Lee x3" had one ticket. A quoted cell with a line break, pasted from a single column, was two entrants.
 
