@@ -211,6 +211,12 @@ func describeReading(w io.Writer, r *importer.Result) {
 	if r.Reading.Sheet != "" {
 		fmt.Fprintf(&text, "sheet     %q\n", r.Reading.Sheet)
 	}
+	if r.Reading.Encoding != "" {
+		fmt.Fprintf(&text, "encoding  %q\n", r.Reading.Encoding)
+	}
+	if r.Reading.Decimal != "" {
+		fmt.Fprintf(&text, "decimals  begin at %q\n", r.Reading.Decimal)
+	}
 	if r.Description != "" && len(r.Doubts) == 0 {
 		fmt.Fprintf(&text, "imported  %s\n", r.Description)
 	}
@@ -282,8 +288,8 @@ func (f *commitFlags) acceptList(ctx context.Context, stderr io.Writer) (list *d
 	isFinal := terminal != nil && !f.unregistered
 	read := readAhead(source)
 	r, err := f.list.imported(source, f.rules, terminal, isFinal)
-	if errors.Is(err, importer.ErrTooLarge) && f.given("format") {
-		list, err = f.list.readLarge(io.MultiReader(bytes.NewReader(source.Data), file))
+	if errors.Is(err, importer.ErrTooLarge) && (f.given("format") || drawsNumbers(f.rules.Method)) {
+		list, err = f.list.readLarge(io.MultiReader(bytes.NewReader(source.Data), file), f.rules, stderr)
 		if err == nil && isFinal {
 			err = terminal.confirmLarge(list)
 		}

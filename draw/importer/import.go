@@ -72,10 +72,10 @@ func (a Answers) check() error {
 // Import reads a file for a game, which may be left empty. For a draw of numbers it is a file of bets.
 // Call it again with more answers until it has no doubts. It fails if no answer can help.
 func Import(source Source, answers Answers, game draw.Rules) (*Result, error) {
-	return importBy(false, source, answers, game)
+	return importBy(manner{}, source, answers, game)
 }
 
-func importBy(former bool, source Source, answers Answers, game draw.Rules) (*Result, error) {
+func importBy(by manner, source Source, answers Answers, game draw.Rules) (*Result, error) {
 	if err := answers.check(); err != nil {
 		return nil, err
 	} else if len(source.Data) > MaxBytes {
@@ -90,7 +90,7 @@ func importBy(former bool, source Source, answers Answers, game draw.Rules) (*Re
 	}
 	result.Reading = answers
 	r := &reading{
-		Answers: answers, Result: result, game: game, former: former,
+		Answers: answers, Result: result, game: game, manner: by,
 		keep: setOf(answers.Keep), drop: setOf(answers.Drop), joined: map[int]bool{}, disguised: map[int]bool{},
 	}
 	rows, isTable, err := r.rowsIn(source)
@@ -107,6 +107,9 @@ func importBy(former bool, source Source, answers Answers, game draw.Rules) (*Re
 	if isWorkbook(source.Data) {
 		result.Layout.Source = sourceOfWorkbook(source.Data)
 	}
+	if len(r.Doubts) == 0 {
+		result.Layout.Reading = r.statement()
+	}
 	return result, nil
 }
 
@@ -116,7 +119,7 @@ func (r *reading) rowsIn(source Source) (rows []row, isTable bool, err error) {
 		return rows, true, err
 	}
 	extension := strings.ToLower(filepath.Ext(source.Name))
-	hasColumns := r.Separator != "" || len(r.Names) > 0 || (r.Tickets != "" && r.Tickets != None)
+	hasColumns := r.Separator != "" || len(r.Names) > 0 || isColumn(r.Tickets)
 	isTable = r.Separator != None && (extension == ".csv" || extension == ".tsv" || hasColumns)
 	rows, err = r.readText(source.Data, isTable)
 	return rows, isTable, err
@@ -128,9 +131,12 @@ func (r *reading) read(rows []row, isTable bool) error {
 			return fmt.Errorf("row %d is empty, or past the end", number)
 		}
 	}
+	if r.stated {
+		r.keep = setOf(each(rows, func(w row) int { return w.number }))
+	}
 	if isOfBets(r.game) {
 		r.applyFormats(rows, func(int) bool { return true }, -1)
-		r.Entrants, r.Description = r.betsIn(rows), "a bet on each row"
+		r.Entrants, r.Description = r.betsIn(rows, make(map[string]int, len(rows))), "a bet on each row"
 		r.hashCells(rows, false)
 		r.noteUnseen(upTo(slices.Max(each(rows, func(w row) int { return len(w.cells) }))))
 		return nil

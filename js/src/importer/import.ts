@@ -11,12 +11,15 @@ import {
   type Entry,
   type Game,
   type LeftOut,
+  isColumn,
+  type Manner,
   NONE,
   Reading,
   type Row,
   type Source,
 } from "./reading.js";
 import { cellsHash, sourceOfWorkbook } from "./source.js";
+import { statementOf } from "./stated.js";
 import { MAX_BYTES, readText, textIn } from "./table.js";
 import { applyFormats, isWorkbook, noteUnseen, readSheet } from "./workbook.js";
 
@@ -53,25 +56,25 @@ function fileOf(entries: Entry[], isBets: boolean): Uint8Array {
   return utf8((isBets ? "" : "\ufeffname,weight\n") + lines.join("")); // the mark is for Excel
 }
 
-function describe({ titles, names, tickets, seed }: Columns): string {
+function describe({ areInName, titles, names, tickets, seed }: Columns): string {
   const from = (places: number[]) => places.map((i) => `"${titles[i]}"`).join(" + ");
   const unused = [...titles.keys()].filter((i) => !names.includes(i) && i !== tickets && i !== seed);
   return (
     `names from ${from(names)}${seed >= 0 ? `, seeds from ${from([seed])}` : ""}` +
-    ` and ${tickets >= 0 ? `tickets from ${from([tickets])}` : "one ticket a row"}` +
+    ` and ${tickets >= 0 ? `tickets from ${from([tickets])}` : areInName ? "tickets from the number beside each name" : "one ticket a row"}` +
     (unused.length > 0 ? `; the list leaves out ${from(unused)}` : "")
   );
 }
 
-function rowsIn(source: Source, r: Reading): { rows?: Row[]; isTable: boolean } {
+export function rowsIn(source: Source, r: Reading): { rows?: Row[]; isTable: boolean } {
   const size = typeof source === "string" ? source.length : source.bytes.length;
   check(size <= MAX_BYTES, "the file is larger than 128 MiB");
   if (typeof source !== "string" && isWorkbook(source.bytes))
     return { rows: readSheet(source.bytes, r), isTable: true };
-  const { separator = NONE, names = [], tickets = NONE } = r.answers;
+  const { separator = NONE, names = [], tickets } = r.answers;
   const isNamed = typeof source !== "string" && /\.[ct]sv$/i.test(source.name);
   const isTable =
-    r.answers.separator !== NONE && (isNamed || separator !== NONE || names.length > 0 || tickets !== NONE);
+    r.answers.separator !== NONE && (isNamed || separator !== NONE || names.length > 0 || isColumn(tickets));
   const text = typeof source === "string" ? source : textIn(source.bytes, r);
   return { rows: text === undefined ? undefined : readText(text, isTable, r), isTable };
 }
@@ -83,12 +86,12 @@ export const isOfBets = ({ method }: Game) => method === "integers" || method ==
  * It throws if no answer can help.
  */
 export async function importList(source: Source, answers: Answers = {}, game: Game = {}): Promise<Imported> {
-  return importBy(false, source, answers, game);
+  return importBy({}, source, answers, game);
 }
 
-export function importBy(former: boolean, source: Source, answers: Answers, game: Game): Imported {
+export function importBy(manner: Manner, source: Source, answers: Answers, game: Game): Imported {
   const isBets = isOfBets(game);
-  const r = new Reading(isBets ? { ...answers, separator: NONE } : answers, game, former);
+  const r = new Reading(isBets ? { ...answers, separator: NONE } : answers, game, manner);
   const { rows, isTable } = rowsIn(source, r);
   check(!rows || rows.length > 0, "the list has no entrants");
   const missing = [...(answers.keep ?? []), ...(answers.drop ?? [])];
@@ -108,18 +111,21 @@ export function importBy(former: boolean, source: Source, answers: Answers, game
       : rows!.some(({ cells }) => i < cells.length);
   const cells = isSettled ? cellsHash(rows!, columns, r) : undefined;
   const isBook = typeof source !== "string" && isWorkbook(source.bytes);
+  const hidden = noteUnseen(r, isUsed); // after the hash, which the rows that it records must not change
+  r.leftOut.sort((a, b) => a.row - b.row);
   return {
     doubts: r.doubts,
     file: isSettled ? fileOf(entrants, isBets) : undefined,
     layout: layoutOf({
       ...(isBets ? { format: "text" } : PLAIN),
       source: isSettled && isBook ? sourceOfWorkbook(source.bytes) : cells,
+      reading: isSettled ? statementOf(r, isBets) : undefined,
     }),
     cells,
     entrants,
-    hidden: noteUnseen(r, isUsed), // after the hash, which the rows that it records must not change
+    hidden,
     kept: r.kept,
-    leftOut: r.leftOut.sort((a, b) => a.row - b.row),
+    leftOut: r.leftOut,
     columns: columns?.titles ?? [],
     reading: r.settled,
     description: columns ? describe(columns) : isBets ? "a bet on each row" : "",
