@@ -139,4 +139,14 @@ These lines are from a member that ran, one that was paused, and the mirror. A h
 - **After a crash, the limit came to 1,330 ms,** as it took the product's own restart for the quickest way to a store. Under faults, the table now gives the limit of health.
 - **We took a broadcast to use every thread,** which made a small one look as if it waited for a core. It starts a thread for each 64 readers.
 
+## An independent trial
+It found six ways to blame the wrong server, or to miss a late one, and all are fixed. The bugs LR2 to LR4 in [the index](README.md) have them.
+Paused members, a sync of 1.2 s, a halt of 12 s, a refill and changes of members were named rightly on real processes, and steps of the clock on a fake one.
+The notes' CPU time was within 4 ms of the kernel's own count. `served` was within 1 ms of an outside clock in three rounds of four, and 6 ms off in the other.
+
+- The table's limit uses the product's own quickest store and its CPU time for a reader, so a slower product raises its own limit.
+- A pause that ends within 770 ms of the due time can still be laid to the upstream, and a newcomer with no seat logs one late round.
+- The histograms leave out a backlog's rounds that have no notes. By reading, shares sent early across a handover may hide their sender's lateness.
+- A renamed member, a real step of the clock, a real flood, a late round at a relay and Grafana itself were not tried.
+
 Later ranks and leases have no notes yet. A sync's wait for a core cannot be told from its wait for the disk, nor a hop's from the network.
