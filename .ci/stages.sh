@@ -61,7 +61,11 @@ readme_command() {
 jobs_test() { test_jobs plain_tests; }
 
 # The tests of the program and of the load have instrumented chains that must keep to the real clock, so no other test joins them.
-jobs_race() { test_jobs race_tests -race | sed -E '\, (cmd/tallyglass|lab/fake/stub|lab/load|lab/load/leases) ,s/^timed/live/'; }
+# The simulation takes a schedule for hung after five real minutes, and its longest needs three of them here, so it must not yield.
+jobs_race() {
+	test_jobs race_tests -race |
+		sed -E -e '\, (cmd/tallyglass|lab/fake/stub|lab/load|lab/load/leases) ,s/^timed/live/' -e '\, lab/sim ,s/^untimed/timed/'
+}
 
 test_jobs() { # COMMAND FLAG...
 	local module
@@ -144,7 +148,7 @@ jobs_sim() {
 	schedules TestGuard $((cores + 8))
 	for flaw in lab/sim/testdata/*.txtar; do
 		echo "untimed 700 simulate 60m ^TestFlawsAreFound\$/^$(basename "$flaw" .txtar)\$ 1-5000 -flaws"
-	done
+	done | sed -E '/hidden-holes/ s/ 700 (.*)/ 9000 \1 -workers 8/' # which takes 700 schedules, and most take under 50
 }
 
 # schedules TEST COUNT deals the seeds from 1 to COUNT into jobs.
@@ -152,6 +156,7 @@ jobs_sim() {
 schedules() {
 	local first size=20 place="untimed 400"
 	[ "$1" != TestSchedules ] || size=40 place="untimed 20"
+	[ "$1" != TestThieves ] || size=4 place="untimed 700" # each of which costs as much as six others
 	for first in $(seq 1 $size "$2"); do
 		[[ $1 != TestSchedules || $first -le $(($2 / 4)) ]] || place="spare 0"
 		echo "$place simulate 30m $1 $first-$((first + size - 1 < $2 ? first + size - 1 : $2))"

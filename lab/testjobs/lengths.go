@@ -7,12 +7,12 @@ var lengths = map[string]struct{ plain, race int }{
 	"client":                 {400, 1000},
 	"cmd/tallyglass":         {300, 1200},
 	"draw":                   {35, 200},
-	"draw/importer":          {25, 150},
+	"draw/importer":          {45, 310},
 	"internal/api":           {90, 150},
 	"internal/fetch":         {120, 200},
 	"internal/member":        {450, 600},
 	"internal/member/agree":  {90, 400},
-	"internal/member/order":  {40, 200},
+	"internal/member/order":  {40, 300},
 	"internal/member/reveal": {60, 200},
 	"internal/mirror":        {270, 300},
 	"internal/ops/export":    {70, 200},
@@ -24,6 +24,9 @@ var lengths = map[string]struct{ plain, race int }{
 	"lab/model":              {70, 200},
 	"lab/sim":                {450, 450},
 	"lab/storm":              {480, 480},
+	"ticket":                 {75, 210},
+
+	"experiments/layouts/pebblestore": {usualLength, 210},
 }
 
 // mostJobs limits the packages whose every job starts several beacons.
