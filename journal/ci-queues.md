@@ -2,7 +2,7 @@
 
 `.ci/run` took 47 to 60 minutes on 32 cores, and often failed in tests that a busy machine makes late ([WD1](bugs/WD1-scenario-fails-on-a-slow-machine.md), [WD2](bugs/WD2-race-tests-starve.md)).
 [The first attempt](quick-ci.md) overlapped whole stages. This one deals the work into jobs, and asks of each whether a busy machine can fail it.
-The aim was 30 minutes, and the goal 20. **The whole has not been timed yet. It comes to 30 to 33 minutes by calculation, and 20 is out of reach.**
+The aim was 30 minutes, and the goal 20. **Both are missed.** We calculated 30 to 33 minutes, and [the first run](#the-first-run) pointed to 45. What it taught should bring that under 40 (calculated).
 
 ## Before and after
 
@@ -20,6 +20,34 @@ The times before are from earlier runs' logs. Those after are measured on an idl
 | `faults` and its neighbours | 17 | about 680 | about 15,000, and 4,000 of spare schedules |
 
 That is about 49,000 core-seconds, which fill 32 cores for 25 minutes. So only cheaper tests can bring the run near 20: `lab/sim`, the scenarios, and `store`, `client` and `lab/bias` under the race detector.
+
+## The first run
+
+It ran on 32 Xeon cores, with compilers of the lowest priority on four of them, and was stopped after 38 minutes to make room for the next. Times are seconds, and measured.
+
+| stage | before, minutes | began at | took | CPU time | the host took |
+| --- | --- | --- | --- | --- | --- |
+| `build`, `tools`, `compile` | within the stages | 0 | 43 | 684 | 13 to 17% |
+| `lint`; `release`; `evm` | beside the others | 46 | 374; 218; 258 | 186; 491; 178 | 5 to 6% |
+| `readme`, on two cores | none | 314 | 225 | 356 | 5% |
+| `test` | 5 | 314 | 979 | 3,676 | 4% |
+| `race`, which **failed** | 15 | 46 | 1,416 | 11,648 | 4% |
+| `model` | 9, with `sim` | 46 | 917 | 1,809 | 5% |
+| `sim`, without its spare jobs | | 271 | 1,363 | about 12,000 | |
+| `large`; `js`; `outside` | 6 for `large` | 597 | 165; 84; 61 | 727; 266; 114 | 0 to 5% |
+| `fuzz` | 5 | 1,634 | 211 | 5,297 | 8% |
+| `deploy`; `live`; `bias`; `offices`; `namespaces` | beside `faults` | 1,845 | 45; 52; 175; 187; 54 | 1,167 in all | 0 to 15% |
+| `faults`, `web`, `control` | 17 | 1,845 | stopped, after 12 scenarios had passed and none had failed | | |
+
+- **A job that we called untimed had a watchdog.** The simulation takes a schedule for hung after five real minutes. Under the race detector one with thieves needs 169 s of a core, and 167 at `e9cccf82`.
+  At idle priority it got under half of a core. The limit stays, and those four jobs are now timed.
+- **The queue's last five minutes kept three cores busy, or fewer.** The flaw `hidden-holes` first shows at seed 711, and ran for 1,333 s on two workers. We had taken `no-second-copy` for the dearest, since the trials were cut off before this one ended.
+  It now starts first, with eight. The schedules with thieves are dealt out in fours, and two packages got their true lengths.
+- **The race detector costs 11,648 core-seconds, and not 7,400.** `cmd/tallyglass` has 2,529 of them, `client` 1,364, `store` 899, `lab/sim` 860 and `lab/storm` 750.
+- **Few spare schedules fit in the scenarios' gaps,** since the host often took over 5%. Four of 60 jobs had ended after five minutes, so most run afterwards.
+
+**What stands in the way of 30 minutes** is the work itself. Up to the end of `fuzz` it took 37,249 core-seconds. The scenarios and spare schedules add about 19,000 (calculated), so 32 cores need 29 minutes with no gap at all.
+Cheaper jobs must come first: the program's tests under the race detector, whose many processes each start 32 threads, the model, and the flaws.
 
 ## The choices
 
