@@ -148,15 +148,17 @@ jobs_sim() {
 	schedules TestGuard $((cores + 8))
 	for flaw in lab/sim/testdata/*.txtar; do
 		echo "untimed 700 simulate 60m ^TestFlawsAreFound\$/^$(basename "$flaw" .txtar)\$ 1-5000 -flaws"
-	done | sed -E '/hidden-holes/ s/ 700 (.*)/ 9000 \1 -workers 8/' # which takes 700 schedules, and most take under 50
+	done | sed -E -e '/\^thieves-/ s/^untimed/timed/' \
+		-e '/hidden-holes/ s/ 700 (.*)/ 9000 \1 -workers 8/' # which takes 700 schedules, and most take under 50
 }
 
 # schedules TEST COUNT deals the seeds from 1 to COUNT into jobs.
+# One with thieves needs up to a minute of a core, where others need 10 s. It is timed, since after five it is taken for hung.
 # TestSchedules has most of them, and the cheapest. A quarter of its jobs even out the queue's end, and the rest are spare.
 schedules() {
 	local first size=20 place="untimed 400"
 	[ "$1" != TestSchedules ] || size=40 place="untimed 20"
-	[ "$1" != TestThieves ] || size=4 place="untimed 700" # each of which costs as much as six others
+	[ "$1" != TestThieves ] || size=4 place="timed 700"
 	for first in $(seq 1 $size "$2"); do
 		[[ $1 != TestSchedules || $first -le $(($2 / 4)) ]] || place="spare 0"
 		echo "$place simulate 30m $1 $first-$((first + size - 1 < $2 ? first + size - 1 : $2))"
