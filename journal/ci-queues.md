@@ -2,7 +2,7 @@
 
 `.ci/run` took 47 to 60 minutes on 32 cores, and often failed in tests that a busy machine makes late ([WD1](bugs/WD1-scenario-fails-on-a-slow-machine.md), [WD2](bugs/WD2-race-tests-starve.md)).
 [The first attempt](quick-ci.md) overlapped whole stages. This one deals the work into jobs, and asks of each whether a busy machine can fail it.
-The aim was 30 minutes, and the goal 20. **Both are missed.** We calculated 30 to 33 minutes, and [the first run](#the-first-run) pointed to 45. What it taught should bring that under 40 (calculated).
+The aim was 30 minutes, and the goal 20. **Both are missed.** We calculated 30 to 33 minutes, and [the first run](#the-first-run) pointed to 45. [The second](#the-second-run) took 37.
 
 ## Before and after
 
@@ -46,8 +46,30 @@ It ran on 32 Xeon cores, with compilers of the lowest priority on four of them, 
 - **The race detector costs 11,648 core-seconds, and not 7,400.** `cmd/tallyglass` has 2,529 of them, `client` 1,364, `store` 899, `lab/sim` 860 and `lab/storm` 750.
 - **Few spare schedules fit in the scenarios' gaps,** since the host often took over 5%. Four of 60 jobs had ended after five minutes, so most run afterwards.
 
-**What stands in the way of 30 minutes** is the work itself. Up to the end of `fuzz` it took 37,249 core-seconds. The scenarios and spare schedules add about 19,000 (calculated), so 32 cores need 29 minutes with no gap at all.
-Cheaper jobs must come first: the program's tests under the race detector, whose many processes each start 32 threads, the model, and the flaws.
+## The second run
+
+It had the machine to itself, and the host took 1% of it. **It took 2,243 s, or 37 minutes, and failed in one job.** All 122 scenarios passed.
+
+| stage | before, minutes | began at | took | CPU time |
+| --- | --- | --- | --- | --- |
+| `build`, `tools`, `compile` | within the stages | 0 | 34 | 633 |
+| `lint`; `release`; `evm` | beside the others | 37 | 287; 182; 214 | 175; 466; 168 |
+| `readme`, on two cores | none | 305 | 210 | 353 |
+| `test` | 5 | 305 | 892 | 3,634 |
+| `race` | 15 | 37 | 1,208 | 11,484 |
+| `model` | 9, with `sim` | 37 | 782 | 1,788 |
+| `sim`, which **failed**, with its spare jobs | | 37 | 2,206 | 16,585 |
+| `large`; `js`; `outside` | 6 for `large` | 633 | 163; 87; 50 | 698; 273; 58 |
+| `fuzz` | 5 | 1,245 | 210 | 5,874 |
+| `faults` | 17 | 1,455 | 713 | 12,109 |
+| `deploy`; `live`; `bias`; `offices`; `namespaces`; `web`; `control` | beside `faults` | 1,455 | 45; 52; 155; 173; 54; 335; 197 | 2,093 in all |
+
+**The failure came from our own mend.** The schedules with thieves now started early, beside the timed tests, where an idle job may get a sixth of a core. One that needs about 47 s met the same watchdog.
+We had mended the one job that failed, and not its twins. Those five jobs and the flaw with thieves are now timed too, with no seed or limit changed. Played so beside a full queue, all six passed, in 41 to 130 s.
+Other schedules need 11 s at most on average. A watchdog that counts only the time in which its process could run would end this class, and has not been built.
+
+**What stands in the way of 30 minutes** is the work itself. It took 56,400 core-seconds, which fill 32 cores for 29 minutes with no gap at all, and the scenarios need gaps.
+Cheaper jobs must come first: `sim`, the program's tests under the race detector, and the model.
 
 ## The choices
 
