@@ -61,7 +61,7 @@ readme_command() {
 jobs_test() { test_jobs plain_tests; }
 
 # The tests of the program and of the load have instrumented chains that must keep to the real clock, so no other test joins them.
-# The simulation takes a schedule for hung after five real minutes, and its longest needs three of them here, so it must not yield.
+# The simulation's jobs are the longest, so they do not yield.
 jobs_race() {
 	test_jobs race_tests -race |
 		sed -E -e '\, (cmd/tallyglass|lab/fake/stub|lab/load|lab/load/leases) ,s/^timed/live/' -e '\, lab/sim ,s/^untimed/timed/'
@@ -153,7 +153,7 @@ jobs_sim() {
 }
 
 # schedules TEST COUNT deals the seeds from 1 to COUNT into jobs.
-# One with thieves needs up to a minute of a core, where others need 10 s. It is timed, since after five it is taken for hung.
+# One with thieves needs up to a minute of a core, where others need 10 s. So it does not yield.
 # TestSchedules has most of them, and the cheapest. A quarter of its jobs even out the queue's end, and the rest are spare.
 schedules() {
 	local first size=20 place="untimed 400"

@@ -66,10 +66,25 @@ It had the machine to itself, and the host took 1% of it. **It took 2,243 s, or 
 
 **The failure came from our own mend.** The schedules with thieves now started early, beside the timed tests, where an idle job may get a sixth of a core. One that needs about 47 s met the same watchdog.
 We had mended the one job that failed, and not its twins. Those five jobs and the flaw with thieves are now timed too, with no seed or limit changed. Played so beside a full queue, all six passed, in 41 to 130 s.
-Other schedules need 11 s at most on average. A watchdog that counts only the time in which its process could run would end this class, and has not been built.
+Other schedules need 11 s at most on average. [The watchdog](#the-watchdog) has since been mended.
 
 **What stands in the way of 30 minutes** is the work itself. It took 56,400 core-seconds, which fill 32 cores for 29 minutes with no gap at all, and the scenarios need gaps.
 Cheaper jobs must come first: `sim`, the program's tests under the race detector, and the model.
+
+The next full run passed, in 2,169 s.
+
+## The watchdog
+
+It now counts the time in which a worker ran or slept, and not its waits for a core. A worker that spins or blocks is ended after five minutes, as before.
+We first meant to subtract the waits that `/proc/PID/task/*/schedstat` gives. But a starved worker's threads accounted for only 2.5 s of 10, probably since background work runs on threads that end and take their figures along.
+
+## Cheaper jobs that were tried
+
+| idea | measured | why it is not in |
+| --- | --- | --- |
+| In `lab/sim`, members share the verdicts of ten pure functions: pairings, hashes to the curve, parsing, and the checks of dealings. | 14 schedules took 31.9 s of CPU, not 44.7 (one run each). That would save about 145 s of CI (calculated). | Members would no longer draw their own weights for a check, and the simulation would run other code than the product. It leaves 34 minutes. |
+| Profile the race jobs of `store`, `client`, `lab/storm` and `lab/sim`. | Half of their time or more is inside the detector, and no function of ours has over 8%. | There is nothing to mend. |
+| Profile `lab/model`. | No function has over 8%. | Likewise. |
 
 ## The choices
 

@@ -35,7 +35,7 @@ var (
 
 const (
 	resultPrefix = "result: "
-	// hungAfter is real time. A schedule takes about a second of it.
+	// hungAfter is real time, less what a worker has waited for a core. A schedule takes a few seconds of it.
 	hungAfter = 5 * time.Minute
 	// storiesShown bounds the output when many schedules fail.
 	storiesShown = 5
@@ -211,8 +211,7 @@ func (w *worker) run(ctx context.Context, seed uint64) Result {
 		w.start()
 	}
 	process := w.cmd.Process
-	watchdog := time.AfterFunc(hungAfter, func() { process.Signal(syscall.SIGQUIT) })
-	defer watchdog.Stop()
+	defer watch(func() activity { return activityOf(process.Pid) }, func() { process.Signal(syscall.SIGQUIT) })()
 	defer context.AfterFunc(ctx, func() { process.Kill() })()
 	fmt.Fprintln(w.input, seed)
 	var said strings.Builder
