@@ -26,7 +26,7 @@ func appendFrame(b []byte, hop *Hop, from, to netip.AddrPort, data []byte) []byt
 		b = order.AppendUint16(append(b, 0x08, 0x00, 0x45, 0), uint16(20+length))
 		b = append(b, 0, 0, dontFragment, 0, hopLimit, protocolUDP, 0, 0)
 		b = append(append(b, source[:]...), destination[:]...)
-		order.PutUint16(b[len(b)-10:], checksum(b[len(b)-20:], 0))
+		order.PutUint16(b[len(b)-10:], Checksum(b[len(b)-20:], 0))
 	} else {
 		source, destination := from.Addr().As16(), to.Addr().As16()
 		b = order.AppendUint16(append(b, 0x86, 0xdd, 0x60, 0, 0, 0), uint16(length))
@@ -35,7 +35,7 @@ func appendFrame(b []byte, hop *Hop, from, to netip.AddrPort, data []byte) []byt
 	start := len(b)
 	b = order.AppendUint16(order.AppendUint16(b, from.Port()), to.Port())
 	b = append(append(order.AppendUint16(b, uint16(length)), 0, 0), data...)
-	sum := checksum(b[start-addresses:], uint64(protocolUDP+length))
+	sum := Checksum(b[start-addresses:], uint64(protocolUDP+length))
 	if sum == 0 { // which would mean that there is none
 		sum = 0xffff
 	}
@@ -43,8 +43,8 @@ func appendFrame(b []byte, hop *Hop, from, to netip.AddrPort, data []byte) []byt
 	return b
 }
 
-// checksum is that of RFC 1071, over some bytes and a sum so far.
-func checksum(b []byte, sum uint64) uint16 {
+// Checksum is that of RFC 1071, over some bytes and a sum so far.
+func Checksum(b []byte, sum uint64) uint16 {
 	var carry uint64
 	for ; len(b) >= 8; b = b[8:] {
 		sum, carry = bits.Add64(sum, order.Uint64(b), carry)

@@ -103,14 +103,26 @@ func (r *Ring) Close() {
 
 // Add adds a datagram of at most 1,400 bytes, and reports whether there was room.
 func (r *Ring) Add(hop *Hop, from, to netip.AddrPort, data []byte) bool {
+	room := r.Room()
+	if room != nil {
+		r.Put(appendFrame(room, hop, from, to, data))
+	}
+	return room != nil
+}
+
+// Room returns the empty place of the next frame, or nil if the ring is full.
+func (r *Ring) Room() []byte {
 	if r.added-*r.reclaimed == ringSize {
-		return false
+		return nil
 	}
 	start := r.added % ringSize * frameSize
-	frame := appendFrame(r.frames[start:start], hop, from, to, data)
-	r.queue[r.added%ringSize] = unix.XDPDesc{Addr: uint64(start), Len: uint32(len(frame))}
+	return r.frames[start : start : start+frameSize]
+}
+
+// Put adds the frame that was appended to [Ring.Room].
+func (r *Ring) Put(frame []byte) {
+	r.queue[r.added%ringSize] = unix.XDPDesc{Addr: uint64(r.added % ringSize * frameSize), Len: uint32(len(frame))}
 	r.added++
-	return true
 }
 
 // Flush hands the device what was added, and returns how many frames it dropped. It waits for a busy device, but only
