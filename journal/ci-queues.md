@@ -76,6 +76,7 @@ The next full run passed, in 2,169 s.
 ## The watchdog
 
 It now counts the time in which a worker ran or slept, and not its waits for a core. A worker that spins or blocks is ended after five minutes, as before.
+A review found the one difference: a worker that spins while it is starved lasts longer, and may meet the test's own limit first. The job still fails, but without the worker's stacks.
 We first meant to subtract the waits that `/proc/PID/task/*/schedstat` gives. But a starved worker's threads accounted for only 2.5 s of 10, probably since background work runs on threads that end and take their figures along.
 
 ## Cheaper jobs that were tried
