@@ -161,7 +161,7 @@ func (f *auditFlags) server(ctx context.Context) (audit.Remote, error) {
 	if err != nil {
 		return audit.Remote{}, err
 	}
-	chain, err := upstream.FindChain(ctx, servers, hash)
+	chain, err := upstream.Patiently(ctx, func() (*spec.Chain, error) { return upstream.FindChain(ctx, servers, hash) })
 	if err != nil {
 		return audit.Remote{}, noChainFound(err)
 	}

@@ -73,13 +73,26 @@ func applyEnvironment(flags *pflag.FlagSet, prefix string) error {
 	for _, entry := range os.Environ() {
 		variable, value, _ := strings.Cut(entry, "=")
 		// An empty variable counts as unset, or it would turn off what the file has turned on.
-		if name, ok := strings.CutPrefix(variable, prefix); ok && value != "" {
+		if name, ok := strings.CutPrefix(variable, prefix); ok && value != "" && !describesService(variable) {
 			if err := fill(flags, strings.ReplaceAll(strings.ToLower(name), "_", "-"), value); err != nil {
 				return fmt.Errorf("$%s: %w", variable, err)
 			}
 		}
 	}
 	return nil
+}
+
+// describesService reports whether a variable is one of those that Kubernetes sets for each Service of a namespace.
+// The Service NAME always has NAME_SERVICE_HOST, and the others begin with NAME_SERVICE_ or NAME_PORT.
+func describesService(variable string) bool {
+	for i := range variable {
+		name, rest := variable[:i], variable[i:]+"_"
+		fits := strings.HasPrefix(rest, "_SERVICE_") || strings.HasPrefix(rest, "_PORT_")
+		if fits && os.Getenv(name+"_SERVICE_HOST") != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // applyText takes relative paths to start at dir.

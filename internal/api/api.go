@@ -192,6 +192,7 @@ func (s *server) newEndpoint(l Limits, q *queues) *httpd.Endpoint {
 		return func() *httpd.Problem { return s.handle(req) }
 	})
 	endpoint.TakesPost = func(path []byte) bool { return string(bytes.TrimPrefix(path, s.chainPath)) == drawsPath }
+	endpoint.IsHealth = func(path []byte) bool { return string(bytes.TrimPrefix(path, s.chainPath)) == healthPath }
 	endpoint.Vital, endpoint.Proxies = s.vital, s.Proxies
 	return endpoint
 }

@@ -213,7 +213,7 @@ func TestWrongRequests(t *testing.T) {
 		}
 		expect(t, "POST", apitest.Do("POST", s.URL+"/v1/info"), 405, nil)
 		expect(t, "OPTIONS", apitest.Do("OPTIONS", s.URL+"/v1/stream"), 204, nil)
-		expect(t, "a huge header", get(s.URL+"/v1/info", "Cookie", strings.Repeat("x", 5000)), 431, nil)
+		expect(t, "a huge header", get(s.URL+"/v1/info", "Accept", strings.Repeat("x", 5000)), 431, nil)
 		if got := get(s.URL + "/v1/rounds/13").Header.Get("Retry-After"); got != "20" {
 			t.Errorf("a round that is 20 s away has Retry-After %q", got)
 		}

@@ -54,6 +54,8 @@ const (
 	lineageParameters = fromParameter | changesParameter | heightsParameter
 )
 
+const healthPath = "/healthz"
+
 // routes are tried in order, so the busiest come first.
 var routes = []route{
 	newRoute("/v1/rounds/{round}/transcript", waitParameter, costTranscript, immutable, (*server).getTranscript),
@@ -70,7 +72,7 @@ var routes = []route{
 	newRoute("/v1/info", 0, costNone, immutable, (*server).getInfo),
 	newRoute("/v1/status", 0, costNone, noStore, (*server).getStatus),
 	newRoute("/v1/evidence/{name}", 0, costNone, noStore, (*server).getEvidence),
-	newRoute("/healthz", 0, costNone, noStore, (*server).getHealth),
+	newRoute(healthPath, 0, costNone, noStore, (*server).getHealth),
 	newRoute("/", uncheckedParameters, costNone, revalidate, (*server).getPage),
 	newRoute(livePath, uncheckedParameters, costNone, revalidate, (*server).getPage),
 	newRoute("/d/{id}", uncheckedParameters, costNone, revalidate, (*server).getPage),

@@ -3,6 +3,7 @@ package httpd
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 )
 
 // A bodyKey names a document that can only be rendered whole.
@@ -31,14 +32,15 @@ type bodyEntry struct {
 	list    *bodyList
 	element *list.Element
 
-	rendering *rendering // nil unless one is under way
+	rendering *rendering // nil unless one is wanted or under way
 }
 
 // A rendering is shared by all who miss a body together.
 type rendering struct {
-	done chan struct{}
-	doc  *Document
-	err  error
+	taken       atomic.Bool // by one of them
+	begun, done chan struct{}
+	doc         *Document
+	err         error
 }
 
 func newBodyCache(activeBytes, idleBytes int) *bodyCache {
@@ -108,43 +110,23 @@ func (c *bodyCache) use(e *bodyEntry) *Document {
 	return e.doc
 }
 
-// load returns the document. If it is not held, one of the callers renders it
-// and the rest wait for that, so they need no place in any queue.
-func (c *bodyCache) load(e *bodyEntry, render func() (*Document, error)) (*Document, error) {
+// want returns the document, or else the rendering that will give it, and whether it has other readers.
+func (c *bodyCache) want(e *bodyEntry) (doc *Document, r *rendering, inCompany bool) {
 	c.mu.Lock()
-	doc, r := e.doc, e.rendering
-	first := doc == nil && r == nil
-	if first {
-		r = &rendering{done: make(chan struct{})}
-		e.rendering = r
+	defer c.mu.Unlock()
+	if e.doc == nil && e.rendering == nil {
+		e.rendering = &rendering{begun: make(chan struct{}), done: make(chan struct{})}
 	}
-	c.mu.Unlock()
-	if doc != nil {
-		return doc, nil
-	}
-	if first {
-		r.doc, r.err = render()
-		c.finish(e, r)
-	}
-	<-r.done
-	return r.doc, r.err
+	return e.doc, e.rendering, e.readers > 1
 }
 
-// loadAlone is load for a caller that has a worker, and so must not wait for a rendering that has none.
-func (c *bodyCache) loadAlone(e *bodyEntry, render func() (*Document, error)) (*Document, error) {
-	if doc := c.use(e); doc != nil {
-		return doc, nil
+// renderOnce does a rendering, unless another reader has taken it on.
+func (c *bodyCache) renderOnce(e *bodyEntry, r *rendering, render func() (*Document, error)) {
+	if r.taken.Swap(true) {
+		return
 	}
-	doc, err := render()
-	if err == nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.move(e, doc, &c.active)
-	}
-	return doc, err
-}
-
-func (c *bodyCache) finish(e *bodyEntry, r *rendering) {
+	close(r.begun)
+	r.doc, r.err = render()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e.rendering = nil

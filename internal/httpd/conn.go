@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -17,12 +16,6 @@ import (
 
 	"tallyglass.example/tallyglass/internal/httpd/socket"
 )
-
-// maxRequest is the length of a request's line and headers. None has a body.
-const maxRequest = 4096
-
-// maxHeaders bounds a request's headers and the items in them. Once parsed, even the shortest takes 64 bytes.
-const maxHeaders = 128
 
 // A Conn is one connection, and the request that it is on. fasthttp parses
 // requests. Answers are written here, from bytes that were rendered once.
@@ -89,7 +82,7 @@ func (e *Endpoint) newConn(accepted net.Conn, secure *tls.Config) *Conn {
 	return c
 }
 
-// Header returns one of the request's headers.
+// Header returns one of the request's headers, which [usedHeader] must name.
 func (c *Conn) Header(name string) []byte {
 	if c.Path == nil {
 		return nil
@@ -219,12 +212,18 @@ func (c *Conn) answer() {
 		linger(c.stream)
 	case !c.withinRate():
 		c.finish(errRate)
-	case c.in.header.IsOptions():
+	case c.in.header.IsOptions() && !c.probesHealth():
 		c.Reply(http.StatusNoContent, nil, preflight)
 		c.finish(nil)
 	default:
 		c.finish(c.handle())
 	}
+}
+
+// probesHealth reports whether an OPTIONS request is a balancer's check, which must be able to fail.
+func (c *Conn) probesHealth() bool {
+	isHealth := c.endpoint.IsHealth
+	return isHealth != nil && isHealth(c.Path) && len(c.Header("Access-Control-Request-Method")) == 0
 }
 
 // finish follows a handler.
@@ -277,15 +276,11 @@ func (c *Conn) readRequest() *Problem {
 		keepDeadline(&c.readBy, c.endpoint.limits.ReadTimeout, c.stream.SetReadDeadline)
 	}
 	header := &c.in.header
-	err := header.Read(c.in.Reader)
+	err := c.in.readHead()
 	c.head = header.IsHead()
-	raw := header.RawHeaders()
 	if err != nil {
 		*header = fasthttp.RequestHeader{} // or the pool would keep whatever was parsed before the error
 		return c.unreadable(err)
-	} else if bytes.Count(raw, []byte("\n"))+bytes.Count(raw, []byte(",")) > maxHeaders {
-		*header = fasthttp.RequestHeader{}
-		return errTooLong
 	}
 	target := header.RequestURI()
 	if _, rest, absolute := bytes.Cut(target, []byte("://")); absolute && target[0] != '/' {
@@ -309,7 +304,7 @@ func (c *Conn) readRequest() *Problem {
 
 // unreadable says why a request could not be read.
 func (c *Conn) unreadable(err error) *Problem {
-	if errors.As(err, new(*fasthttp.ErrSmallBuffer)) {
+	if err == errTooLong {
 		return errTooLong
 	} else if time.Now().After(c.readBy) {
 		return errTooSlow

@@ -59,6 +59,8 @@ type Handler func() *Problem
 type Endpoint struct {
 	// TakesPost, if set, picks the paths that a POST may name. Like any request, it has no body.
 	TakesPost func(path []byte) bool
+	// IsHealth, if set, picks the paths at which OPTIONS is handled like GET, unless it is a browser's preflight.
+	IsHealth func(path []byte) bool
 	// Vital, if set, picks requests that are not refused while the rate is spent, since one stranger can spend it.
 	// They are held back for the time that it returns, which bounds their cost. For any other it returns 0.
 	Vital func(path, query []byte) time.Duration

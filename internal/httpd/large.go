@@ -3,6 +3,9 @@ package httpd
 import (
 	"encoding/binary"
 	"net/http"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // Large answers leave in pieces of about smallBody, so a reader that stalls on
@@ -51,7 +54,7 @@ func (c *Conn) SendRange(q *Queue, r RangeResponse, caching string) error {
 		if next <= r.Last && r.Prepare != nil {
 			r.Prepare(next, min(r.Last, next+step-1))
 		}
-		if next > r.Last || q.resumeUnless(c.closed, advance) != nil {
+		if next > r.Last || q.resume(c, nil, advance) != nil {
 			break
 		}
 	}
@@ -87,12 +90,7 @@ func (c *Conn) SendShared(q *Queue, s SharedBody, caching string) error {
 	c.Detach()
 	entry := bodies.open(key)
 	defer bodies.close(entry, s.Keep)
-	queued := false
-	doc, err := bodies.load(entry, s.renderBy(func(job func() error) error { queued = true; return q.Run(c, job) }))
-	if err == errBusy && !queued {
-		// The refusal was another reader's. A hog could otherwise deny everybody a document, by always asking first.
-		err = q.Run(c, func() (err error) { doc, err = bodies.loadAlone(entry, s.Render); return err })
-	}
+	doc, err := c.load(s, entry, q.run)
 	if err != nil {
 		return err
 	} else if !c.mayHave(len(doc.Body)) {
@@ -112,7 +110,7 @@ func (c *Conn) SendShared(q *Queue, s SharedBody, caching string) error {
 		}
 		doc := bodies.use(entry)
 		if doc == nil && c.Pause(c.Charge(length)) {
-			doc = s.reload(bodies, entry, q)
+			doc, _ = c.load(s, entry, q.resume) // a failure cuts the answer short
 		}
 		if doc == nil || doc.etag != headers.etag {
 			break
@@ -124,29 +122,30 @@ func (c *Conn) SendShared(q *Queue, s SharedBody, caching string) error {
 	return nil
 }
 
-// reload returns nil if the document cannot be rendered again. It may join the
-// rendering of a new reader, whose refusal is no reason to cut this answer short.
-func (s SharedBody) reload(bodies *bodyCache, entry *bodyEntry, q *Queue) *Document {
-	for {
-		doc, err := bodies.load(entry, s.renderBy(q.resume))
-		if err != errBusy {
-			return doc
+// A runner is [Queue.run] or [Queue.resume].
+type runner func(c *Conn, needless <-chan struct{}, job func() error) error
+
+// load returns a document, and has it rendered unless it is held. Each of its readers waits in its own network's turn,
+// and the first to get a worker renders it for all. If they waited for the first to ask, a hog could hold anything up.
+func (c *Conn) load(s SharedBody, e *bodyEntry, run runner) (*Document, error) {
+	bodies, deadline := c.endpoint.bodies, time.Now().Add(maxQueueWait)
+	doc, r, inCompany := bodies.want(e)
+	if doc != nil {
+		return doc, nil
+	}
+	if s.Urgent {
+		bodies.renderOnce(e, r, s.Render)
+	} else if !r.taken.Load() {
+		err := run(c, r.begun, func() error { bodies.renderOnce(e, r, s.Render); return nil })
+		if err != nil && inCompany { // another reader may have a place, and one is enough for a crowd
+			delay.SleepUnless(r.begun, time.Until(deadline))
 		}
 	}
-}
-
-// renderBy returns Render as a job for a queue, unless the document is urgent.
-func (s SharedBody) renderBy(queue func(job func() error) error) func() (*Document, error) {
-	if s.Urgent {
-		return s.Render
+	if !r.taken.Load() {
+		return nil, errBusy
 	}
-	return func() (doc *Document, err error) {
-		err = queue(func() (err error) {
-			doc, err = s.Render()
-			return err
-		})
-		return doc, err
-	}
+	<-r.done
+	return r.doc, r.err
 }
 
 // cut copies the next piece, so that a write which blocks does not pin the whole.

@@ -174,10 +174,12 @@ func TestBodiesThatNobodyReadsStayWithinTheirBudget(t *testing.T) {
 	c, renders := newBodyCache(1000, 25), 0
 	read := func(number uint64, size int) {
 		e := c.open(bodyKey{number: number})
-		chaintest.Must(c.load(e, func() (*Document, error) {
-			renders++
-			return NewDocument(make([]byte, size), binaryType), nil
-		}))
+		if doc, r, _ := c.want(e); doc == nil {
+			c.renderOnce(e, r, func() (*Document, error) {
+				renders++
+				return NewDocument(make([]byte, size), binaryType), nil
+			})
+		}
 		c.close(e, true)
 	}
 	for number := range uint64(100) {
@@ -233,7 +235,7 @@ func TestANewReadersRefusalDoesNotCutAnOldOneShort(t *testing.T) {
 		}
 		old.ask(t, e, send(1))
 		newReader(size).ask(t, e, send(2)) // for which the first is dropped
-		go q.resume(func() error { time.Sleep(2 * maxQueueWait); return nil })
+		go q.resume(connFrom("203.0.113.1"), nil, func() error { time.Sleep(2 * maxQueueWait); return nil })
 		synctest.Wait()
 		open(t, e, send(1))
 		synctest.Wait()
@@ -253,7 +255,7 @@ func TestAHogsRefusalIsNotPassedOnToOtherReaders(t *testing.T) {
 				return c.SendShared(q, SharedBody{Number: number, Render: render}, CacheAsk)
 			}
 		}
-		go q.resume(func() error { time.Sleep(maxQueueWait / 2); return nil })
+		go q.resume(connFrom("203.0.113.1"), nil, func() error { time.Sleep(maxQueueWait / 2); return nil })
 		for number := range uint64(4) {
 			synctest.Wait()
 			open(t, e, send("192.0.2.1", number))

@@ -27,7 +27,7 @@ func Later(status int, detail string) *Problem {
 var (
 	errNotHTTP    = Refuse(http.StatusBadRequest, "that is not an HTTP/1 request")
 	errBody       = Refuse(http.StatusBadRequest, "no request here has a body")
-	errTooLong    = Refuse(http.StatusRequestHeaderFieldsTooLarge, "a request may be 4 KiB, with 128 headers and commas")
+	errTooLong    = Refuse(http.StatusRequestHeaderFieldsTooLarge, "the address or the headers are too long, or too many")
 	errTooSlow    = Refuse(http.StatusRequestTimeout, "the request took too long to arrive")
 	errMethod     = Refuse(http.StatusMethodNotAllowed, "use GET or HEAD")
 	errRate       = Later(http.StatusTooManyRequests, "this server takes few requests; read from a mirror")

@@ -38,7 +38,7 @@ func TestAClosedConnectionWaitsInNoQueue(t *testing.T) {
 		q, c, began := NewQueue(0, 8), connFrom("192.0.2.1"), time.Now()
 		c.closed = make(chan struct{})
 		close(c.closed)
-		if q.Run(c, nil) == nil || q.resumeUnless(c.closed, nil) == nil || time.Since(began) > 0 {
+		if q.Run(c, nil) == nil || q.resume(c, nil, nil) == nil || time.Since(began) > 0 {
 			t.Errorf("it waited for %v", time.Since(began))
 		}
 	})

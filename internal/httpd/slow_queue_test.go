@@ -17,7 +17,7 @@ func TestWhoeverHasAskedLittleIsServedInAFloodFromAThousandNetworks(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		turns, end := NewSlowQueue(16, 256).turns, time.Now().Add(time.Minute)
 		ask := func(c *Conn) bool {
-			if !turns.take(c) {
+			if !turns.take(c, nil) {
 				return false
 			}
 			time.Sleep(100 * time.Millisecond)

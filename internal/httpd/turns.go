@@ -44,11 +44,13 @@ func (t *turns) debtOf(c *Conn) *uint32 {
 }
 
 // take reports whether a request has got its turn, which it must then pass on.
-func (t *turns) take(c *Conn) bool {
+func (t *turns) take(c *Conn, needless <-chan struct{}) bool {
 	w := t.join(c)
 	select {
 	case got := <-w.turn:
 		return got
+	case <-needless:
+		t.refund(c, t.price) // whoever does the job has paid
 	case <-c.closed:
 	case <-time.After(maxQueueWait):
 	}

@@ -52,6 +52,7 @@ type Server struct {
 	role string // the end of a query for history
 
 	archive bool // it has only the files of an export
+	patient bool // see [Server.Patient]
 
 	onHeader func(http.Header) // if set, is shown the header of each answer
 }
@@ -119,12 +120,20 @@ func (s *Server) do(request *http.Request) (*http.Response, error) {
 type Refusal struct {
 	Status int
 	Detail string
-	NotYet bool // a 404 that says to come back, unlike that of a wrong address
+	NotYet bool  // a 404 that says to come back, unlike that of a wrong address
+	limit  error // a [RateLimit], or nil
 }
+
+func (r *Refusal) Unwrap() error { return r.limit }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("status %d: %.200q", r.Status, r.Detail) }
 
 func (s *Server) get(ctx context.Context, path string, wait time.Duration, limit int) ([]byte, error) {
+	if s.patient {
+		once := *s
+		once.patient = false
+		return Patiently(ctx, func() ([]byte, error) { return once.get(ctx, path, wait, limit) })
+	}
 	ctx, cancel := context.WithTimeout(ctx, wait+requestTimeout+time.Duration(limit/slowestLink)*time.Second)
 	defer cancel()
 	return s.getUntilDone(ctx, path, limit)
@@ -149,7 +158,7 @@ func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]by
 		var problem struct{ Detail string }
 		_ = json.Unmarshal(body, &problem) // the status says enough without it
 		notYet := response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != ""
-		return nil, &Refusal{response.StatusCode, problem.Detail, notYet}
+		return nil, &Refusal{response.StatusCode, problem.Detail, notYet, rateLimitOf(response)}
 	}
 	body := bytes.NewBuffer(make([]byte, 0, min(max(0, response.ContentLength), history.ServerAnswer)+bytes.MinRead))
 	var content io.Reader = response.Body

@@ -9,6 +9,7 @@ import (
 	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // Confirm holds a hearing for the last seal of an audit or an export, which hashes all the others. It needs over half
@@ -17,9 +18,13 @@ func (r Remote) Confirm(ctx context.Context, last *spec.Seal) error {
 	if len(r.Servers) == 1 {
 		return nil
 	}
+	var patient []*upstream.Server
+	for _, s := range r.Servers {
+		patient = append(patient, s.Patient()) // the job has just spent what their rate limits allow
+	}
 	hearings := fetch.NewHearings(fetch.Verifier{
 		Chain: r.Chain, Keeper: inMemory{r.Chain}, Log: slog.Default(),
-		Witnesses: func() []fetch.Witness { return fetch.Witnesses(r.Chain, r.Servers) },
+		Witnesses: func() []fetch.Witness { return fetch.Witnesses(r.Chain, patient) },
 		Objected:  func(url string, conflict error, _ *hearing.Machine) error { return fmt.Errorf("%s: %w", url, conflict) },
 	})
 	defer hearings.Close()

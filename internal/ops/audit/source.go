@@ -102,12 +102,15 @@ func ask[T any](ctx context.Context, r Remote, get func(context.Context, *upstre
 func Retrying[T any](ctx context.Context, servers []*upstream.Server, quick *atomic.Int64,
 	fetch func(context.Context, *upstream.Server) (T, error),
 ) (T, error) {
-	for pass := 1; ; pass++ {
+	askAll := func() (T, error) {
 		value, winner, err := upstream.First(ctx, servers, int(quick.Load()), hedge, fetch, nil)
 		if err == nil {
 			quick.Store(int64(winner))
-			return value, nil
 		}
+		return value, err
+	}
+	for pass := 1; ; pass++ {
+		value, err := upstream.Patiently(ctx, askAll)
 		failures, _ := errors.AsType[upstream.Failures](err)
 		if pass == maxAttempts || !slices.ContainsFunc(failures, isTransient) {
 			return value, err
@@ -122,7 +125,7 @@ func isTransient(err error) bool {
 	if !refused {
 		return !isRefused(err)
 	}
-	return refusal.Status == http.StatusTooManyRequests || refusal.Status >= 500
+	return refusal.Status >= 500 // a rate limit has been waited for already
 }
 
 // Lineage asks every server, so that one which hides a handover is found out. One that is down is passed over.
