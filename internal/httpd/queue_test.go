@@ -30,6 +30,7 @@ func TestOneAddressCannotFillAQueue(t *testing.T) {
 		if err := q.Run(connFrom("192.0.2.2"), job); err != nil || refused.Load() != 12 {
 			t.Errorf("another address got %v, and the hog %d refusals", err, refused.Load())
 		}
+		time.Sleep(maxQueueWait) // the hog's jobs end last
 	})
 }
 
