@@ -10,7 +10,8 @@ info:
 
     Every path also takes HEAD and OPTIONS, and any origin may read it. A number
     has one spelling, without sign or leading zero. An unknown or repeated
-    parameter gets 400. Every error is a problem document that no cache may keep.
+    parameter gets 400. A request gets 431 if it is over 32 KiB, or over 4 KiB without
+    the headers that the server ignores, such as cookies. Every error is a problem document that no cache may keep.
 
     Programs should put `/chains/{chain}` before each path. An address may come to
     serve a new chain, so only such URLs are marked as immutable. One that names
@@ -446,6 +447,7 @@ paths:
     get:
       operationId: health
       summary: Whether this server holds the newest round, and no round is more than 3 s late
+      description: OPTIONS gets the same answer, for load balancers, unless it is a browser's preflight.
       responses:
         "200":
           description: The newest round's number, and how much of the past this server has yet to fetch.
