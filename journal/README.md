@@ -68,6 +68,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [The boundary: a trustworthy load, and who goes first](the-boundary.md)
 - [What all members do at once](what-members-do-at-once.md)
 - [Sharing a mirror fairly](sharing-a-mirror.md) (version 2)
+- [Fair to the last piece, and behind other people's gateways](fair-to-the-last-piece.md)
 - [Whom a mirror admits](admission.md)
 - [Two kinds of stream, and readers who never pause](streams-and-runs.md)
 - [Reads during a broadcast, and a load that says who spoiled it](sharing-the-cores.md)
@@ -751,6 +752,11 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [YL1](bugs/YL1-lab-members-learn-no-address.md) | The lab's members learned no address, so an emptied one could be left with too few peers | fixed | CI |
 | [CV1](bugs/CV1-small-volume-keeps-its-canary.md) | A small test volume kept the length of an unsynced file | fixed | CI |
 | [UO1](bugs/UO1-emptied-store-still-vouches.md) | A mirror that had lost its store vouched for old disks | fixed | a tester |
+| [ST2](bugs/ST2-slow-readers-stop-other-networks-ranges.md) | One network's slow downloads stopped every other network's ranges | fixed | a tester |
+| [PR5](bugs/PR5-service-variables-stop-a-server.md) | The variables of a Kubernetes Service stopped a server | fixed | a tester |
+| [PR6](bugs/PR6-options-says-healthy.md) | A mirror with no round passed HAProxy's health check | fixed | a tester |
+| [PR7](bugs/PR7-audit-gives-up-at-a-rate-limit.md) | `audit` gave up at a rate limit | fixed | a tester |
+| [PR8](bugs/PR8-cookies-shut-the-page.md) | A parent domain's cookies shut the page | fixed | a tester |
 | [UC7](bugs/UC7-tickets-round-needs-no-majority.md) | A ticket's round needed no majority | fixed | a tester |
 | [YC1](bugs/YC1-leases-need-http-for-each-block.md) | A client on leases needed HTTP for each block's first round | fixed | a tester |
 | [ZP1](bugs/ZP1-waits-poll-through-a-halt.md) | In a halt, each of a Node client's waits polled by itself | fixed in part | a tester |
