@@ -45,7 +45,7 @@ Within one address the oldest piece goes first, so a reader who shares the hog's
 | Drop only `Cookie` | A login gateway's tokens are as long. |
 | **If a head does not fit, read it again and keep only the headers that are used** | Chosen. One that fits takes the old path. |
 
-A stranger can now hold 4 KiB more for each connection while such a head arrives, for 10 s at most. That is 150 MiB at a full mirror, and less than the unsent answers that the same connections could hold (calculated).
+While such a head arrives, a connection holds a second 4 KiB. That is less than the parsed headers of a request that waits, so the worst case stays (argued).
 Only a line that is plainly an unused header is dropped, so the parser still judges whatever could hide a body. A fuzzer compares the result with that of a parser with room for all, and found no difference in 122,000 inputs.
 Commas in a cookie no longer count among the 128 items, since nothing splits them. The shipped nginx keeps its own limit of 8 KiB for a line.
 
