@@ -118,3 +118,15 @@ func TestALimitThatNeverLiftsEndsAJobOnlyIfNoOtherServerAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestALimitIsWaitedForOnceBesideAServerThatIsDown(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		shut, down := (&gateway{retryAfter: inSeconds}).serve(t), bubble.NewServer(http.NotFoundHandler())
+		down.Close()
+		began := time.Now()
+		_, err := audit.NewRemote(chain, shut, upstreamAt(t, down.URL)).Newest(t.Context())
+		if took := time.Since(began); err == nil || took/time.Minute != upstream.Patience/time.Minute {
+			t.Errorf("it took %v: %v", took, err)
+		}
+	})
+}

@@ -112,7 +112,8 @@ func Retrying[T any](ctx context.Context, servers []*upstream.Server, quick *ato
 	for pass := 1; ; pass++ {
 		value, err := upstream.Patiently(ctx, askAll)
 		failures, _ := errors.AsType[upstream.Failures](err)
-		if pass == maxAttempts || !slices.ContainsFunc(failures, isTransient) {
+		waitedOut := errors.As(err, new(upstream.RateLimit))
+		if pass == maxAttempts || waitedOut || !slices.ContainsFunc(failures, isTransient) {
 			return value, err
 		}
 		delay.Sleep(ctx, time.Second)
@@ -125,7 +126,7 @@ func isTransient(err error) bool {
 	if !refused {
 		return !isRefused(err)
 	}
-	return refusal.Status >= 500 // a rate limit has been waited for already
+	return refusal.Status >= 500
 }
 
 // Lineage asks every server, so that one which hides a handover is found out. One that is down is passed over.
