@@ -276,7 +276,7 @@ func (c *Conn) readRequest() *Problem {
 		keepDeadline(&c.readBy, c.endpoint.limits.ReadTimeout, c.stream.SetReadDeadline)
 	}
 	header := &c.in.header
-	err := c.in.readHead()
+	err := c.in.readHead(c.allowRequest)
 	c.head = header.IsHead()
 	if err != nil {
 		*header = fasthttp.RequestHeader{} // or the pool would keep whatever was parsed before the error

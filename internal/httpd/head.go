@@ -27,11 +27,11 @@ var (
 		`Content-Length|Host|If-None-Match|Last-Event-ID|Transfer-Encoding|X-Forwarded-For):`)
 )
 
-// readHead parses the line and headers of the next request.
-func (in *input) readHead() error {
+// readHead parses the line and headers of the next request. It calls allowMore after each maxRequest bytes of them.
+func (in *input) readHead(allowMore func()) error {
 	err := in.header.Read(in.Reader)
 	if err != nil && errors.As(err, new(*fasthttp.ErrSmallBuffer)) { // which has left all of it unread
-		err = in.readUsedHeaders()
+		err = in.readUsedHeaders(allowMore)
 	}
 	if err == nil && in.hasTooManyItems() {
 		return errTooLong
@@ -46,7 +46,7 @@ func (in *input) hasTooManyItems() bool {
 }
 
 // readUsedHeaders drops only what is plainly an unused header. The parser judges all the rest.
-func (in *input) readUsedHeaders() error {
+func (in *input) readUsedHeaders(allowMore func()) error {
 	var kept []byte
 	dropping, length, lines := false, 0, 0
 	for startsLine := true; ; {
@@ -63,7 +63,9 @@ func (in *input) readUsedHeaders() error {
 		if !dropping {
 			kept = append(kept, piece...)
 		}
-		length += len(piece)
+		if length += len(piece); length%maxRequest < len(piece) {
+			allowMore()
+		}
 		if length > maxHead || len(kept) > maxRequest || lines > 1+maxHeaders {
 			return errTooLong
 		} else if startsLine && (string(piece) == "\r\n" || string(piece) == "\n") {

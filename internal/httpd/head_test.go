@@ -3,10 +3,12 @@ package httpd
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"io"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,7 +38,7 @@ func TestAHeadIsReadWithoutWhatIsMeantForOthers(t *testing.T) {
 		"Cookie: ,\r\nb: " + strings.Repeat("a,", 1000): errTooLong,
 	} {
 		in := inputOf(start + headers + end + "next")
-		err := in.readHead()
+		err := in.readHead(func() {})
 		rest, _ := io.ReadAll(in)
 		if err != want || (err == nil && (string(in.header.Peek("Accept")) != "b" || string(rest) != "next")) {
 			t.Errorf("%.30q of %d bytes gave %v, and left %.30q", headers, len(headers), err, rest)
@@ -74,7 +76,7 @@ func FuzzALongHeadMeansTheSame(f *testing.F) {
 		text := "GET /a HTTP/1.1\r\n" + before + strings.Repeat("c", int(length)) + after
 		in, roomy := inputOf(text), bufio.NewReaderSize(strings.NewReader(text), len(text)+1)
 		var want fasthttp.RequestHeader
-		if in.readHead() != nil || want.Read(roomy) != nil {
+		if in.readHead(func() {}) != nil || want.Read(roomy) != nil {
 			return
 		}
 		got := &in.header
@@ -84,4 +86,18 @@ func FuzzALongHeadMeansTheSame(f *testing.F) {
 			t.Errorf("it was read as %.300q", got.RawHeaders())
 		}
 	})
+}
+
+func TestALongHeadGetsThroughTLS(t *testing.T) {
+	head := "GET /a HTTP/1.1\r\nHost: x\r\nCookie: " + strings.Repeat("c", maxHead-100) + "\r\n\r\n"
+	for _, record := range []int{1400, maxRequest, 16 << 10} {
+		s := startServer(t, "TLS")
+		secure := tls.Client(s.dialTCP(), &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
+		go func() {
+			for piece := range slices.Chunk([]byte(head+head), record) {
+				secure.Write(piece)
+			}
+		}()
+		(&testClient{secure, t, bufio.NewReader(secure)}).want("/a", "/a")
+	}
 }

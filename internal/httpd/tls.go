@@ -85,7 +85,7 @@ func queued(config *tls.Config) *tls.Config {
 	return outer
 }
 
-// allowRequest lets the client send one more request.
+// allowRequest lets the client send one more request, or the next part of a long one.
 func (c *Conn) allowRequest() {
 	if c.underTLS != nil {
 		c.underTLS.allowance = requestBytes
