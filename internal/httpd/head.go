@@ -53,6 +53,11 @@ func (in *input) readUsedHeaders(allowMore func()) error {
 		piece, err := in.ReadSlice('\n')
 		if err != nil && err != bufio.ErrBufferFull {
 			return err
+		} else if piece[len(piece)-1] == '\r' { // it is judged with what follows
+			piece, _ = piece[:len(piece)-1], in.UnreadByte()
+		}
+		if bytes.ContainsAny(bytes.TrimSuffix(piece, []byte("\r\n")), "\r\x00") {
+			return errNotHTTP // a proxy may have taken either for the end of a line
 		}
 		if startsLine {
 			lines++

@@ -46,6 +46,18 @@ func TestAHeadIsReadWithoutWhatIsMeantForOthers(t *testing.T) {
 	}
 }
 
+// Another parser may take a lone CR for the end of a line, and so find a body.
+func TestALongHeadIsRefusedForALoneCRAsAShortOneIs(t *testing.T) {
+	for length := maxRequest - 50; length < maxRequest+5; length++ { // so that the CR is at each end of a piece
+		for after, good := range map[string]bool{"": true, "\rContent-Length: 5": false, "\r": false, "\x00": false} {
+			in := inputOf("GET /a HTTP/1.1\r\nHost: x\r\nb:" + strings.Repeat("c", length) + after + "\r\n\r\n")
+			if err := in.readHead(func() {}); (err == nil) != good {
+				t.Fatalf("%q after %d bytes gave %v", after, length, err)
+			}
+		}
+	}
+}
+
 func TestEveryHeaderThatIsAskedForIsKept(t *testing.T) {
 	asks, count := regexp.MustCompile(`(?:\.Header|header\.Peek|header\.PeekAll)\("([\w-]+)"\)`), 0
 	files := append(chaintest.Must(filepath.Glob("*.go")), chaintest.Must(filepath.Glob("../api/*.go"))...)
