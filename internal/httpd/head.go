@@ -20,12 +20,15 @@ const (
 	maxHeaders = 128
 )
 
-var (
-	plainHeader = regexp.MustCompile(`^[\w-]+:`)
-	// usedHeader has all that the parser acts on, and all that anything asks [Conn.Header] for.
-	usedHeader = regexp.MustCompile(`^(?i:Accept|Accept-Encoding|Access-Control-Request-Method|Connection|` +
-		`Content-Length|Host|If-None-Match|Last-Event-ID|Transfer-Encoding|X-Forwarded-For):`)
-)
+// usedHeader has all that the parser acts on, and all that anything asks [Conn.Header] for.
+var usedHeader = regexp.MustCompile(`^(?i:Accept|Accept-Encoding|Access-Control-Request-Method|Connection|` +
+	`Content-Length|Host|If-None-Match|Last-Event-ID|Transfer-Encoding|X-Forwarded-For):`)
+
+// hasPlainName reports whether a line begins as a header does. A regular expression would take 2 ms for a head of names.
+func hasPlainName(line []byte) bool {
+	rest := bytes.TrimLeft(line, "-_0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz")
+	return len(rest) < len(line) && bytes.HasPrefix(rest, []byte(":"))
+}
 
 // readHead parses the line and headers of the next request. It calls allowMore after each maxRequest bytes of them.
 func (in *input) readHead(allowMore func()) error {
@@ -56,13 +59,13 @@ func (in *input) readUsedHeaders(allowMore func()) error {
 		} else if piece[len(piece)-1] == '\r' { // it is judged with what follows
 			piece, _ = piece[:len(piece)-1], in.UnreadByte()
 		}
-		if bytes.ContainsAny(bytes.TrimSuffix(piece, []byte("\r\n")), "\r\x00") {
+		if text := bytes.TrimSuffix(piece, []byte("\r\n")); bytes.ContainsRune(text, '\r') || bytes.ContainsRune(text, 0) {
 			return errNotHTTP // a proxy may have taken either for the end of a line
 		}
 		if startsLine {
 			lines++
 			if folded := piece[0] == ' ' || piece[0] == '\t'; !folded {
-				dropping = lines > 1 && plainHeader.Match(piece) && !usedHeader.Match(piece)
+				dropping = lines > 1 && hasPlainName(piece) && !usedHeader.Match(piece)
 			}
 		}
 		if !dropping {
