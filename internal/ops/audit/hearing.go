@@ -33,10 +33,10 @@ func (r Remote) Confirm(ctx context.Context, last *spec.Seal) error {
 	if errors.Is(err, fetch.ErrUnconfirmed) {
 		return fmt.Errorf("over half of the servers must confirm the history (%v); "+
 			"try again, or name only servers that answer and that you trust", err)
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, ctx.Err()) {
 		return fmt.Errorf("the servers differ on the seal of height %d: %w", r.Chain.HeightOf(last.NextHeader.Epoch)-1, err)
 	}
-	return nil
+	return err
 }
 
 // inMemory keeps a lineage in its chain alone.

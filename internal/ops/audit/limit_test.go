@@ -1,9 +1,11 @@
 package audit_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -129,4 +131,21 @@ func TestALimitIsWaitedForOnceBesideAServerThatIsDown(t *testing.T) {
 			t.Errorf("it took %v: %v", took, err)
 		}
 	})
+}
+
+func TestAHearingThatALimitHoldsUpEndsAndBlamesNoServer(t *testing.T) {
+	for _, allowed := range []time.Duration{10 * time.Second, 2 * upstream.Patience} {
+		bubble.Test(t, func(t *testing.T) {
+			node := apitest.Start(t)
+			node.Open(15)
+			remote := audit.NewRemote(chain, upstreamAt(t, node.URL), (&gateway{retryAfter: inSeconds}).serve(t))
+			ctx, cancel := context.WithTimeout(t.Context(), allowed)
+			defer cancel()
+			began := time.Now()
+			err := remote.Confirm(ctx, apitest.Network().Seal(2))
+			if took := time.Since(began); err == nil || strings.Contains(err.Error(), "differ") || took/time.Minute > 16 {
+				t.Errorf("after %v: %v", took, err)
+			}
+		})
+	}
 }
