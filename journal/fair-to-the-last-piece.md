@@ -70,3 +70,22 @@ Kubernetes always sets `NAME_SERVICE_HOST`. So only beside that are `NAME_SERVIC
 
 Behind gateways that allow 8 requests in 10 s, `audit` of 50 rounds from two servers took 50 s, and `export` 10 s. `watch --from 1` gave 100 rounds in 12 s, and `restore` finished in 113 s, both with no change.
 A `get` or `watch` whose only server refuses its very first request still ends with status 2, and names the 429.
+
+## What an independent test found
+
+Each fault was mended after a test or a measurement had shown it.
+
+| fault | cause | now |
+| --- | --- | --- |
+| Over TLS, a head of 18 KB or more got no answer | TLS allowed 17 KiB for each request | Each 4 KiB of a head renews that. Raising it would have let a stranger make package tls gather twice as much. 32 KiB pass, in records of 1,400 bytes or of 16 KiB. |
+| A lone CR or a NUL was refused in a short head, and passed in a long one | The parser never saw the dropped line, and the fuzzer compares only what both accept | 400 for both. HAProxy and nginx let no such CR through, so nothing could be hidden behind them. |
+| A head of eight names of 4,000 letters took 1.9 ms, and one of cookies 0.26 ms | A regular expression read each name | 0.5 ms, beside 0.3 ms for cookies (single runs on busy cores). |
+| Beside a server that was down, one that always said 429 held a step for 77 minutes (fake clock) | Each of five tries waited 15 minutes | It waits once. |
+| An audit that was interrupted in its last hearing said that the servers differ | Any error was taken for a conflict | It names the interruption. |
+
+What held: 19 ways to end a header or to announce a body were sent in short and long heads, directly and through HAProxy and nginx. None made a server answer a body as a request.
+Beside 10,000 slow readers of a relay, another network got 100 rounds ten times of ten, in 10 to 50 ms, and with the mirror's bytes. Beside 1,000 that tried a member, which let in 128, it took 10 to 100 ms.
+With two good servers beside one that always says 429, `audit` and `get` took a second.
+
+What stays: a step that no other server can answer waits the whole 15 minutes for one that says 429, even for a mistyped chain. The log says so each minute.
+A long head is refused if an empty line comes before it, or if a bare LF ends it.

@@ -24,7 +24,7 @@ const (
 var usedHeader = regexp.MustCompile(`^(?i:Accept|Accept-Encoding|Access-Control-Request-Method|Connection|` +
 	`Content-Length|Host|If-None-Match|Last-Event-ID|Transfer-Encoding|X-Forwarded-For):`)
 
-// hasPlainName reports whether a line begins as a header does. A regular expression would take 2 ms for a head of names.
+// hasPlainName reports whether a line begins as a header does. A regular expression took 2 ms for a head of names.
 func hasPlainName(line []byte) bool {
 	rest := bytes.TrimLeft(line, "-_0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz")
 	return len(rest) < len(line) && bytes.HasPrefix(rest, []byte(":"))
@@ -71,7 +71,8 @@ func (in *input) readUsedHeaders(allowMore func()) error {
 		if !dropping {
 			kept = append(kept, piece...)
 		}
-		if length += len(piece); length%maxRequest < len(piece) {
+		length += len(piece)
+		if length%maxRequest < len(piece) {
 			allowMore()
 		}
 		if length > maxHead || len(kept) > maxRequest || lines > 1+maxHeaders {
