@@ -30,6 +30,7 @@ func TestOneAddressCannotFillAQueue(t *testing.T) {
 		if err := q.Run(connFrom("192.0.2.2"), job); err != nil || refused.Load() != 12 {
 			t.Errorf("another address got %v, and the hog %d refusals", err, refused.Load())
 		}
+		time.Sleep(maxQueueWait) // the hog's jobs end last
 	})
 }
 
@@ -38,7 +39,7 @@ func TestAClosedConnectionWaitsInNoQueue(t *testing.T) {
 		q, c, began := NewQueue(0, 8), connFrom("192.0.2.1"), time.Now()
 		c.closed = make(chan struct{})
 		close(c.closed)
-		if q.Run(c, nil) == nil || q.resumeUnless(c.closed, nil) == nil || time.Since(began) > 0 {
+		if q.Run(c, nil) == nil || q.resume(c, nil, nil) == nil || time.Since(began) > 0 {
 			t.Errorf("it waited for %v", time.Since(began))
 		}
 	})
