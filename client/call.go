@@ -46,19 +46,34 @@ func (c *Client) fetch(ctx context.Context, server, path string, limit int64) ([
 	return c.request(ctx, http.MethodGet, server, path, limit)
 }
 
-// request is fetch with any method.
+// request is fetch with any method. A read that has stalled on a kept connection is raced on a new one.
 func (c *Client) request(ctx context.Context, method, server, path string, limit int64) ([]byte, error) {
 	if ctx.Err() != nil {
 		return nil, unavailable(context.Cause(ctx))
 	}
 	l := c.lineTo(server)
 	joined := l.join(ctx, method, path, limit)
-	select {
-	case <-joined.done:
-		return joined.body, joined.err
-	case <-ctx.Done():
-		l.leave(joined)
-		return nil, unavailable(context.Cause(ctx))
+	defer l.leave(joined)
+	overdue, stop := c.clock.after(stalled)
+	defer stop()
+	for rival := new(call); ; {
+		select {
+		case <-joined.done:
+			return joined.body, joined.err
+		case <-overdue:
+			overdue = nil
+			if purposeOf(ctx).kind < feeding && l.doubt() { // feeds and hearings have their own rules for silence
+				rival = l.join(ctx, method, path, limit)
+				defer l.leave(rival)
+			}
+		case <-rival.done:
+			if !errors.Is(rival.err, ErrUnavailable) || isNoFile(rival.err) {
+				return rival.body, rival.err
+			}
+			rival = new(call)
+		case <-ctx.Done():
+			return nil, unavailable(context.Cause(ctx))
+		}
 	}
 }
 
@@ -94,6 +109,9 @@ func (l *line) join(ctx context.Context, method, path string, limit int64) *call
 
 // leave ends a call that nobody wants. If it has been sent it gets time to finish, which keeps its connection open.
 func (l *line) leave(left *call) {
+	if isClosed(left.done) {
+		return
+	}
 	l.calls.mu.Lock()
 	defer l.calls.mu.Unlock()
 	left.callers--

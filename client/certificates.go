@@ -2,9 +2,11 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -23,8 +25,14 @@ func (c *Client) transportFor(to *url.URL) *http.Transport {
 	secure := transport.TLSClientConfig
 	// A proxy's certificate is not the server's, and gets the usual check.
 	if proxy := proxyFor(transport, to); proxy != nil && proxy.Scheme == "https" {
-		usual := &tls.Dialer{Config: &tls.Config{RootCAs: secure.RootCAs}}
-		transport.DialTLSContext = usual.DialContext
+		transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			socket, err := transport.DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			host, _, _ := net.SplitHostPort(address)
+			return tls.Client(socket, &tls.Config{RootCAs: secure.RootCAs, ServerName: host}), nil
+		}
 	}
 	secure.InsecureSkipVerify = true // VerifyConnection does that work, also for a handshake that resumes
 	secure.VerifyConnection = func(state tls.ConnectionState) error {

@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/hearing"
+	"tallyglass.example/tallyglass/internal/sys/dial"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	// briefLimit is for a connection that was opened because every server was asked. A full mirror closes streams before
 	// idle connections, so those would push a crowd's streams out, and each stream that came back would push out another.
 	briefLimit = 4 * time.Second
+	// A connection whose last answer took longer than quick has a slow server, which a second one would slow further.
+	quick = stalled / 2
 )
 
 // A connection carries requests to one server. Its line's lock guards it.
@@ -33,6 +37,9 @@ type connection struct {
 	// alive ends when it seems dead. The requests whose answers have not begun are then sent again on another.
 	alive   context.Context
 	abandon func()
+
+	askedAt atomic.Int64 // by the listening clock, when the first request since its last answer was sent, or 0
+	isQuick atomic.Bool  // its last answer began within [quick]
 
 	spoilt         atomic.Bool // it takes no more requests, and is closed when its last has ended
 	users, streams int
@@ -72,16 +79,43 @@ func (c *connection) use(more int, lasting bool) {
 	}
 }
 
+// doubt reports whether a connection that was quick has fallen silent, as when a NAT has forgotten it. The line then
+// sends no more on that one, or on any other that shows no sign of life, so the next request gets a new one.
+func (l *line) doubt() (found bool) {
+	l.change(func() {
+		now := l.client.clock.now()
+		for _, conn := range l.conns {
+			askedAt := time.Duration(conn.askedAt.Load())
+			if conn.own == nil || !conn.isQuick.Load() || askedAt == 0 || now-askedAt < quick {
+				continue
+			}
+			found = true
+			if !conn.spoilt.Load() {
+				l.spoilUnheard()
+			}
+		}
+	})
+	return found
+}
+
+func (l *line) spoilUnheard() {
+	for _, conn := range l.conns {
+		if conn.users == 0 || conn.askedAt.Load() != 0 {
+			conn.spoilt.Store(true)
+			conn.use(0, false)
+		}
+	}
+}
+
 // newTransport returns one that is used only to dial.
 func newTransport() *http.Transport {
 	return &http.Transport{
 		Proxy:       http.ProxyFromEnvironment,
-		DialContext: new(net.Dialer).DialContext,
+		DialContext: new(dial.Dialler).Dial,
 		TLSClientConfig: &tls.Config{
 			ClientSessionCache: tls.NewLRUClientSessionCache(0),
-			// Every TLS server has P-256, and it is the cheapest key exchange. The default
-			// one keeps secrets from quantum computers, but a beacon's answers are public.
-			CurvePreferences: []tls.CurveID{tls.CurveP256, tls.CurveP384},
+			// The default key exchange is dearer. It keeps secrets from quantum computers, but a beacon's answers are public.
+			CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521},
 		},
 		MaxResponseHeaderBytes: maxRound,
 		// A proxy may offer HTTP/2, where a request that times out leaves its dead
@@ -96,7 +130,16 @@ func (l *line) connect() (*connection, error) {
 	c := l.client
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
-	defer c.clock.afterFunc(timeout, func() { cancel(context.DeadlineExceeded) }).stop()
+	limit := c.clock.afterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	defer limit.stop()
+	// A resolver takes 5 s to pass over a dead name server. But once any server has answered, a name that hangs is
+	// more likely a bad one, and gets no more time than a silent server.
+	ctx = dial.WhileLookingUp(ctx, func() {
+		if !slices.ContainsFunc(c.lines, func(other *line) bool { return other.hasAnswered(0) }) {
+			limit.putOff(timeout)
+			l.change(func() { l.lookingUpAt = c.clock.now() })
+		}
+	})
 
 	to, _ := url.Parse(c.servers[l.server]) // it has been checked
 	conn, transport := &connection{lasts: briefLimit, since: time.Now()}, c.transportFor(to)
@@ -110,7 +153,7 @@ func (l *line) connect() (*connection, error) {
 		}
 		return socket, err
 	}
-	own, err := transport.NewClientConn(ctx, to.Scheme, net.JoinHostPort(to.Hostname(), to.Port()))
+	own, err := transport.NewClientConn(ctx, to.Scheme, net.JoinHostPort(dial.ASCII(to.Hostname()), to.Port()))
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

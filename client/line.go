@@ -95,6 +95,7 @@ type line struct {
 	distance              time.Duration // the least of any connection
 	dialledAt, answeredAt time.Duration // when one last ended, and when an answer last began
 	redialAt              time.Duration
+	lookingUpAt           time.Duration // until then a dial was waiting for name servers, and not for the server
 }
 
 // A growth tells a line that keeps growing from a burst that is being worked off. It remembers lengths for one or two
@@ -222,7 +223,7 @@ func (l *line) serve(queue *list.List, now time.Duration, may func(*turn) bool) 
 		place, t := next, next.Value.(*turn)
 		next = next.Next()
 		switch free := slices.IndexFunc(l.conns, (*connection).isFree); {
-		case now-max(t.since, t.excusedAt, l.answeredAt) >= timeout:
+		case now-max(t.since, t.excusedAt, l.answeredAt, l.lookingUpAt) >= timeout:
 			end(queue, place, context.DeadlineExceeded)
 		case l.growth.at-t.since >= idleLimit: // a burst may take its time, but a line that keeps growing needs a bound
 			end(queue, place, errQueued)
@@ -305,7 +306,7 @@ func (l *line) dial() {
 		// The least counts, since an overloaded server drops packets, which are sent again a second later.
 		conn.distance = min(conn.distance, cmp.Or(l.distance, conn.distance))
 		l.distance = conn.distance
-		l.conns, l.handshake = append(l.conns, conn), l.dialledAt-began
+		l.conns, l.handshake = append(l.conns, conn), l.dialledAt-max(began, l.lookingUpAt)
 		// With a handshake for each hearing, a distant server would never be heard in time.
 		conn.use(0, l.handshake > hedge/2)
 	})

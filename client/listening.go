@@ -153,6 +153,13 @@ func (l *listeningTimer) hasRunOut() bool {
 	return true
 }
 
+// putOff gives the timer so much time from now, unless it has run out.
+func (l *listeningTimer) putOff(allowed time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.at = l.clock.now() + allowed
+}
+
 func (l *listeningTimer) end() {
 	if !l.over {
 		l.over = true

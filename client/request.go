@@ -90,6 +90,7 @@ func (l *line) send(ctx context.Context, method, path string, onSend func()) (*a
 			request.Close = t.oneOff
 		}
 		sent := time.Now()
+		t.conn.askedAt.CompareAndSwap(0, int64(c.clock.now()))
 		attempt, cancel := context.WithCancel(ctx)
 		keep := context.AfterFunc(t.conn.alive, cancel)
 		response, err := t.conn.http.Do(request.WithContext(attempt))
@@ -98,6 +99,8 @@ func (l *line) send(ctx context.Context, method, path string, onSend func()) (*a
 			a.Close()
 			continue
 		} else if err == nil {
+			t.conn.askedAt.Store(0)
+			t.conn.isQuick.Store(time.Since(sent) < quick)
 			l.noteAnswer(a.isSuccess() && !response.Close && time.Since(sent) < 2*hedge+t.conn.distance)
 			if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && t.onDate != nil {
 				t.onDate(date)

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"net"
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/hearing"
@@ -10,6 +9,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/dial"
 )
 
 // openAddresses builds the service that fills the member's book of addresses, if it has one.
@@ -34,7 +34,7 @@ func toAddresses(s *Services) Receiver {
 func (m *member) callAt(ctx context.Context, address string, message wire.Message) (wire.Message, error) {
 	ctx, cancel := context.WithTimeout(ctx, mesh.CallTimeout)
 	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := new(dial.Dialler).Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

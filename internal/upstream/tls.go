@@ -12,6 +12,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/dial"
 )
 
 // A server can make package tls do work that no limit on an answer sees, and a mirror has 39 that may try.
@@ -62,11 +63,9 @@ type meteredConn struct {
 	records   httpd.RecordCounter
 }
 
-type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
-
-func metered(dial dialFunc) dialFunc {
+func metered(open dial.Func) dial.Func {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
+		conn, err := open(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}

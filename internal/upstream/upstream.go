@@ -25,6 +25,7 @@ import (
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/sys/dial"
 )
 
 const (
@@ -60,11 +61,12 @@ type Server struct {
 func New(address string) (*Server, error) {
 	// A long poll is silent anyway, so only the kernel's probes show that its server's machine has gone.
 	keepAlive := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3}
-	return Through((&net.Dialer{Timeout: requestTimeout, KeepAliveConfig: keepAlive}).DialContext, address)
+	sockets := &net.Dialer{Timeout: requestTimeout, KeepAliveConfig: keepAlive}
+	return Through((&dial.Dialler{Open: sockets.DialContext}).Dial, address)
 }
 
-// Through is [New] for a server whose connections are made by dial.
-func Through(dial dialFunc, address string) (*Server, error) {
+// Through is [New] for a server whose connections are made by open.
+func Through(open dial.Func, address string) (*Server, error) {
 	u, err := url.Parse(address)
 	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" ||
 		u.RawQuery != "" || u.Fragment != "" {
@@ -72,7 +74,7 @@ func Through(dial dialFunc, address string) (*Server, error) {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes, transport.DisableCompression = 100, 16<<10, true
-	transport.DialContext = dial
+	transport.DialContext = open
 	if u.Scheme == "https" {
 		transport.DialContext = metered(transport.DialContext)
 	}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/sys/dial"
 )
 
 const rereadEvery = 2 * time.Second
@@ -19,8 +21,9 @@ type Directory struct {
 	// Learned, if set, returns an address that goes before the file's, or "".
 	Learned func(name string) string
 
-	path string
-	log  *slog.Logger
+	path    string
+	log     *slog.Logger
+	dialler dial.Dialler
 
 	mu        sync.Mutex
 	addresses map[string]string
@@ -34,13 +37,13 @@ func OpenDirectory(path string, log *slog.Logger) (*Directory, error) {
 	return &Directory{path: path, log: log, addresses: addresses, readAt: time.Now()}, err
 }
 
-// Dial connects to a member. A host name is looked up anew each time.
+// Dial connects to a member.
 func (d *Directory) Dial(ctx context.Context, name string) (net.Conn, error) {
 	address := d.Address(name)
 	if address == "" {
 		return nil, fmt.Errorf("%s has not told its address yet, and %s has none", name, d.path)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return d.dialler.Dial(ctx, "tcp", address)
 }
 
 // Address returns where a member is dialled, or "" if that is unknown.

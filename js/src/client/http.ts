@@ -70,7 +70,7 @@ async function open(send: typeof fetch, request: Request, limit = MAX_ROUND): Pr
 }
 
 /** Node keeps a listener on each request's signal for long after, so every request gets a signal of its own. */
-function childOf(signal: AbortSignal): AbortController {
+export function childOf(signal: AbortSignal): AbortController {
   const child = new AbortController();
   if (signal.aborted) child.abort(tooSlow());
   signal.addEventListener("abort", () => child.abort(tooSlow()), { signal: child.signal });

@@ -1,0 +1,58 @@
+// Host names in Node. The system's look-ups cannot be cancelled, and a process runs only two at a time. So a name gets
+// only one, and neither a name that has addresses nor one that name servers can answer for waits long for it.
+import dns from "node:dns/promises";
+import { sleep } from "../client/http.js";
+
+/** In milliseconds, that of a look-up over a name's old addresses, and the least that an address has over the next. */
+export const HEAD_START = 300;
+/** After a look-up has failed, its name leaves the system alone for so many times as long as that took. */
+const REST = 5;
+
+/** What is known of a host. */
+export class Name {
+  /** Of the last answer, in the resolver's order. */
+  addresses: string[] = [];
+  #asked?: { answered: Promise<void>; at: number };
+  #restsUntil = 0;
+
+  constructor(readonly host: string) {}
+
+  /** Begins a look-up unless one is under way, and returns once there are addresses to try. */
+  async lookUp(signal: AbortSignal): Promise<void> {
+    const { answered, at } = (this.#asked ??= this.#ask());
+    try {
+      await Promise.race([answered, sleep(at + HEAD_START - performance.now(), signal)]);
+      if (this.addresses.length === 0) await Promise.race([answered, this.#askServers().catch(() => answered)]);
+    } catch (error) {
+      if (this.addresses.length === 0) throw error;
+    }
+  }
+
+  #ask(): { answered: Promise<void>; at: number } {
+    const at = performance.now();
+    const answered = at < this.#restsUntil ? this.#askServers() : this.#askSystem(at);
+    return { answered: answered.finally(() => (this.#asked = undefined)), at };
+  }
+
+  /** A failure leaves the old addresses, unless the name is gone. */
+  async #askSystem(began: number): Promise<void> {
+    try {
+      this.addresses = (await dns.lookup(this.host, { all: true })).map(({ address }) => address);
+    } catch (error) {
+      if ((error as { code?: string }).code === "ENOTFOUND") this.addresses = [];
+      else this.#restsUntil = performance.now() + REST * (performance.now() - began);
+      throw error;
+    }
+  }
+
+  /** This needs no thread, and soon passes over a dead name server. But it knows no hosts file, so it only stands in. */
+  async #askServers(): Promise<void> {
+    const resolver = new dns.Resolver({ timeout: 1000, tries: 2 });
+    const [four, six] = await Promise.allSettled([
+      resolver.resolve(this.host, "A"),
+      resolver.resolve(this.host, "AAAA"),
+    ]);
+    if (four.status === "rejected" && six.status === "rejected") throw four.reason;
+    this.addresses = [four, six].flatMap((answer) => (answer.status === "fulfilled" ? answer.value : []));
+  }
+}

@@ -1,0 +1,24 @@
+// The little of Node that the dialler uses. Node's own types would let the rest of the package use it by mistake.
+declare module "node:dns/promises" {
+  class Resolver {
+    constructor(options: { timeout: number; tries: number });
+    resolve(host: string, type: "A" | "AAAA"): Promise<string[]>;
+  }
+  const dns: {
+    Resolver: typeof Resolver;
+    lookup(host: string, options: { all: true }): Promise<{ address: string }[]>;
+  };
+  export default dns;
+}
+
+declare module "node:net" {
+  export interface Socket {
+    on(event: "connect" | "error", listener: (error: Error) => void): Socket;
+    destroy(): void;
+  }
+  const net: {
+    isIP(host: string): number;
+    connect(options: { host: string; port: number; [option: string]: unknown }): Socket;
+  };
+  export default net;
+}

@@ -1,0 +1,66 @@
+// Sends Node's requests. The fetch of Node 20 throws outside any promise, and so ends the process, if a server closes
+// its connection inside a trailer. So the client brings its own, with pools of its own, since the parser is in there.
+import { type Dispatcher, fetch, Pool } from "undici";
+import { afterListening, childOf } from "../client/http.js";
+import { Dialler } from "./dial.js";
+
+/** The milliseconds after which a kept connection is raced. A read then has time for a handshake and an answer. */
+const STALLED = 2500;
+
+/** After a 421, fetch would repeat the request on a connection that nothing can close, and the program could not exit. */
+function failing421(handler: Dispatcher.DispatchHandlers): Dispatcher.DispatchHandlers {
+  const onHeaders = handler.onHeaders!.bind(handler);
+  handler.onHeaders = (status, ...rest) => {
+    if (status === 421) throw new Error("status 421");
+    return onHeaders(status, ...rest);
+  };
+  return handler;
+}
+
+/** The connections to one server, which all of a process's clients share. */
+export class Origin {
+  readonly #dialler: Dialler;
+  #pool!: Pool;
+  #dispatcher!: Dispatcher;
+  /** Whether its last answer was. If not, the server is slow, and a second connection would slow it further. */
+  #isQuick = false;
+
+  constructor(readonly url: URL) {
+    this.#dialler = new Dialler(url);
+    this.#renew();
+  }
+
+  /** A request that gets no answer on a kept connection, which a NAT may have forgotten, is raced on a new one. */
+  fetch(url: string, init: RequestInit): Promise<Response> {
+    const pool = this.#pool;
+    if (!this.#isQuick || pool.stats.free === 0) return this.#send(url, init);
+    const [first, rival] = [childOf(init.signal!), childOf(init.signal!)];
+    return new Promise((resolve, reject) => {
+      const cancel = afterListening(STALLED, () => {
+        if (pool === this.#pool) this.#renew();
+        this.#send(url, { ...init, signal: rival.signal }).then(
+          (response) => (resolve(response), first.abort()),
+          () => {}, // the first may still be answered
+        );
+      });
+      this.#send(url, { ...init, signal: first.signal })
+        .then(resolve, reject)
+        .finally(() => (cancel(), first.signal.aborted || rival.abort()));
+    });
+  }
+
+  async #send(url: string, init: RequestInit): Promise<Response> {
+    const began = performance.now();
+    const response = await fetch(url, { ...(init as object), dispatcher: this.#dispatcher });
+    this.#isQuick = performance.now() - began < STALLED / 2;
+    return response as never;
+  }
+
+  /** The old connections take no more requests, and finish those that they have. */
+  #renew(): void {
+    this.#pool?.close().catch(() => {});
+    this.#pool = new Pool(this.url.origin, { connect: this.#dialler.connect });
+    this.#dispatcher = this.#pool.compose((dispatch) => (request, handler) => dispatch(request, failing421(handler)));
+    this.#isQuick = false;
+  }
+}
