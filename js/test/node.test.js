@@ -1,6 +1,7 @@
 // The package's entry point for Node, which has a fetch of its own.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import dns from "node:dns/promises";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
@@ -46,4 +47,35 @@ test("a URL's password is sent to its server, and no error shows it", async (t) 
   assert.deepEqual(given, [`Basic ${Buffer.from("ann:hunter2@é").toString("base64")}`]);
   assert.equal(said.filter((text) => text.includes(`ann:xxxxx@${host}`)).length, 4);
   assert.doesNotMatch(said.join(), /hunter2/);
+});
+
+test("the client dials by its own rules, so it reaches a server while DNS is down", async (t) => {
+  const server = createServer((_, answer) => answer.writeHead(418, { Connection: "close" }).end());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  const lookUp = t.mock.method(dns, "lookup", async () => [{ address: "127.0.0.1" }]);
+  const connect = () => Client.connect("00".repeat(32), [`http://bücher.test:${server.address().port}`]);
+  await assert.rejects(connect(), /status 418/);
+  assert.equal(lookUp.mock.calls[0].arguments[0], "xn--bcher-kva.test");
+  lookUp.mock.mockImplementation(() => Promise.reject(new Error("no answer")));
+  await assert.rejects(connect(), /status 418/);
+});
+
+test("a silent kept connection is raced by a new one, and that of a slow server only once", async (t) => {
+  /** Asks so many times, of a server that takes its time after its first answer. Returns the connections. */
+  async function count(asks, delay) {
+    const sockets = new Set();
+    const server = createServer(({ socket }, answer) => {
+      const takes = sockets.size === 0 ? 0 : delay(sockets.has(socket));
+      sockets.add(socket);
+      if (takes < Infinity) setTimeout(() => answer.writeHead(418).end(), takes);
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    t.after(() => server.close().closeAllConnections());
+    const urls = [`http://127.0.0.1:${server.address().port}`];
+    for (let i = 0; i < asks; i++) await assert.rejects(Client.connect("00".repeat(32), urls), /status 418/);
+    return sockets.size;
+  }
+  const [forgotten, slow] = await Promise.all([count(2, (isKept) => (isKept ? Infinity : 0)), count(3, () => 2800)]);
+  assert.deepEqual({ forgotten, slow }, { forgotten: 2, slow: 2 });
 });

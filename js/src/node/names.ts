@@ -12,7 +12,7 @@ const REST = 5;
 export class Name {
   /** Of the last answer, in the resolver's order. */
   addresses: string[] = [];
-  #asked?: { answered: Promise<void>; at: number };
+  #asked?: { answered: Promise<string[]>; at: number };
   #restsUntil = 0;
 
   constructor(readonly host: string) {}
@@ -22,37 +22,35 @@ export class Name {
     const { answered, at } = (this.#asked ??= this.#ask());
     try {
       await Promise.race([answered, sleep(at + HEAD_START - performance.now(), signal)]);
-      if (this.addresses.length === 0) await Promise.race([answered, this.#askServers().catch(() => answered)]);
+      if (this.addresses.length > 0) return;
+      this.addresses = await Promise.race([answered, askServers(this.host).catch(() => answered)]);
     } catch (error) {
       if (this.addresses.length === 0) throw error;
     }
   }
 
-  #ask(): { answered: Promise<void>; at: number } {
+  #ask(): { answered: Promise<string[]>; at: number } {
     const at = performance.now();
-    const answered = at < this.#restsUntil ? this.#askServers() : this.#askSystem(at);
-    return { answered: answered.finally(() => (this.#asked = undefined)), at };
+    const found = at < this.#restsUntil ? askServers(this.host) : this.#askSystem(at);
+    return { answered: found.then((all) => (this.addresses = all)).finally(() => (this.#asked = undefined)), at };
   }
 
   /** A failure leaves the old addresses, unless the name is gone. */
-  async #askSystem(began: number): Promise<void> {
+  async #askSystem(began: number): Promise<string[]> {
     try {
-      this.addresses = (await dns.lookup(this.host, { all: true })).map(({ address }) => address);
+      return (await dns.lookup(this.host, { all: true })).map(({ address }) => address);
     } catch (error) {
       if ((error as { code?: string }).code === "ENOTFOUND") this.addresses = [];
       else this.#restsUntil = performance.now() + REST * (performance.now() - began);
       throw error;
     }
   }
+}
 
-  /** This needs no thread, and soon passes over a dead name server. But it knows no hosts file, so it only stands in. */
-  async #askServers(): Promise<void> {
-    const resolver = new dns.Resolver({ timeout: 1000, tries: 2 });
-    const [four, six] = await Promise.allSettled([
-      resolver.resolve(this.host, "A"),
-      resolver.resolve(this.host, "AAAA"),
-    ]);
-    if (four.status === "rejected" && six.status === "rejected") throw four.reason;
-    this.addresses = [four, six].flatMap((answer) => (answer.status === "fulfilled" ? answer.value : []));
-  }
+/** This needs no thread, and soon passes over a dead name server. But it knows no hosts file, so it only stands in. */
+async function askServers(host: string): Promise<string[]> {
+  const resolver = new dns.Resolver({ timeout: 1000, tries: 2 });
+  const [four, six] = await Promise.allSettled([resolver.resolve(host, "A"), resolver.resolve(host, "AAAA")]);
+  if (four.status === "rejected" && six.status === "rejected") throw four.reason;
+  return [four, six].flatMap((answer) => (answer.status === "fulfilled" ? answer.value : []));
 }

@@ -20,47 +20,47 @@ function failing421(handler: Dispatcher.DispatchHandlers): Dispatcher.DispatchHa
 /** The connections to one server, which all of a process's clients share. */
 export class Origin {
   readonly #dialler: Dialler;
-  #pool!: Pool;
-  #dispatcher!: Dispatcher;
+  #pool: Pool;
   /** Whether its last answer was. If not, the server is slow, and a second connection would slow it further. */
   #isQuick = false;
 
   constructor(readonly url: URL) {
     this.#dialler = new Dialler(url);
-    this.#renew();
+    this.#pool = this.#newPool();
   }
 
   /** A request that gets no answer on a kept connection, which a NAT may have forgotten, is raced on a new one. */
   fetch(url: string, init: RequestInit): Promise<Response> {
-    const pool = this.#pool;
-    if (!this.#isQuick || pool.stats.free === 0) return this.#send(url, init);
-    const [first, rival] = [childOf(init.signal!), childOf(init.signal!)];
+    if (!this.#isQuick || this.#pool.stats.free === 0) return this.#send(this.#pool, url, init);
+    const first = childOf(init.signal!);
+    let rival: Pool | undefined;
     return new Promise((resolve, reject) => {
-      const cancel = afterListening(STALLED, () => {
-        if (pool === this.#pool) this.#renew();
-        this.#send(url, { ...init, signal: rival.signal }).then(
-          (response) => (resolve(response), first.abort()),
-          () => {}, // the first may still be answered
-        );
-      });
-      this.#send(url, { ...init, signal: first.signal })
+      const takeOver = (response: Response) => {
+        resolve(response);
+        this.#pool.close().catch(() => {}); // it finishes the requests that it has
+        [this.#pool, rival] = [rival!, undefined];
+        first.abort();
+      };
+      const race = () => this.#send((rival = this.#newPool()), url, init).then(takeOver, () => {});
+      const cancel = afterListening(STALLED, race);
+      this.#send(this.#pool, url, { ...init, signal: first.signal })
         .then(resolve, reject)
-        .finally(() => (cancel(), first.signal.aborted || rival.abort()));
+        .finally(() => {
+          cancel();
+          rival?.destroy(); // after a mere abort, undici would dial once more
+        });
     });
   }
 
-  async #send(url: string, init: RequestInit): Promise<Response> {
+  async #send(pool: Pool, url: string, init: RequestInit): Promise<Response> {
     const began = performance.now();
-    const response = await fetch(url, { ...(init as object), dispatcher: this.#dispatcher });
+    const dispatcher = pool.compose((dispatch) => (request, handler) => dispatch(request, failing421(handler)));
+    const response = await fetch(url, { ...(init as object), dispatcher });
     this.#isQuick = performance.now() - began < STALLED / 2;
     return response as never;
   }
 
-  /** The old connections take no more requests, and finish those that they have. */
-  #renew(): void {
-    this.#pool?.close().catch(() => {});
-    this.#pool = new Pool(this.url.origin, { connect: this.#dialler.connect });
-    this.#dispatcher = this.#pool.compose((dispatch) => (request, handler) => dispatch(request, failing421(handler)));
-    this.#isQuick = false;
+  #newPool(): Pool {
+    return new Pool(this.url.origin, { connect: this.#dialler.connect });
   }
 }
