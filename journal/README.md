@@ -91,6 +91,7 @@ Many entries below are marked with their version. The older ones may use [names 
 ## Readers
 - [The lineage: how readers follow a change of members](lineage.md) (version 2)
 - [One line for each server](go-client-lines.md): how the Go client queues reads, and drives feeds, leases and tiles
+- [Dialling](dialling.md): names, addresses and forgotten connections, in Go and in Node
 - [One hearing in the clients](clients-hearing.md): who must confirm an answer, and which clock says that a client is on time
 - [A lineage that colluders have made long](long-lineages.md) (version 3)
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
@@ -778,6 +779,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |
 | [XK3](bugs/XK3-empty-mirrors-stall.md) | Empty mirrors that listed each other stalled for 45 s at their start | fixed | a tester |
+| [PR1](bugs/PR1-one-hung-name-stalls-node.md) | One name that hung stalled a Node program | fixed | a tester |
+| [PR2](bugs/PR2-second-name-server-is-not-reached.md) | The second name server was not reached | fixed | a tester |
+| [PR3](bugs/PR3-second-address-is-never-tried.md) | The Go client never tried a name's second address | fixed | a tester |
+| [PR4](bugs/PR4-distant-mirror-with-ipv6.md) | Node could not reach a distant mirror that had an IPv6 address too | fixed | a tester |
+| [PR9](bugs/PR9-read-on-a-forgotten-connection.md) | A read failed on a connection that a NAT had forgotten | fixed | a tester |
+| [PR10](bugs/PR10-name-with-an-umlaut.md) | The Go client could not reach a host whose name has an umlaut | fixed | a tester |
+| [PR11](bugs/PR11-proxy-with-only-x25519.md) | The Go client could not reach a proxy that offers only X25519 | fixed | a tester |
+| [DN1](bugs/DN1-clients-stall-while-dns-is-down.md) | While DNS was down, clients stalled beside healthy mirrors | fixed | a tester |
 | [XK4](bugs/XK4-mirror-vouches-for-old-disks.md) | A mirror caught up from a restored member, and lifted the guard against old disks | fixed | a tester |
 | [WR1](bugs/WR1-live-test-server-falls-behind.md) | The tests' live server fell behind the clock on a busy machine | fixed | CI |
 | [WR2](bugs/WR2-devnet-ends-before-its-scripts.md) | A test's devnet ended while its scripts waited for their turns | fixed | a developer |
