@@ -62,13 +62,13 @@ test("the client dials by its own rules, so it reaches a server while DNS is dow
 });
 
 test("a silent kept connection is raced by a new one, and that of a slow server only once", async (t) => {
-  /** Asks so many times, of a server that takes its time after its first answer. Returns the connections. */
-  async function count(asks, delay) {
-    const sockets = new Set();
+  /** Asks so many times, and returns the connections that carried requests. Each step meets one request. */
+  async function count(asks, steps) {
+    const [sockets, answers] = [new Set(), []];
     const server = createServer(({ socket }, answer) => {
-      const takes = sockets.size === 0 ? 0 : delay(sockets.has(socket));
       sockets.add(socket);
-      if (takes < Infinity) setTimeout(() => answer.writeHead(418).end(), takes);
+      answers.push(() => answer.writeHead(418).end());
+      steps.shift()?.(answers);
     });
     await once(server.listen(0, "127.0.0.1"), "listening");
     t.after(() => server.close().closeAllConnections());
@@ -76,6 +76,11 @@ test("a silent kept connection is raced by a new one, and that of a slow server 
     for (let i = 0; i < asks; i++) await assert.rejects(Client.connect("00".repeat(32), urls), /status 418/);
     return sockets.size;
   }
-  const [forgotten, slow] = await Promise.all([count(2, (isKept) => (isKept ? Infinity : 0)), count(3, () => 2800)]);
+  const [atOnce, hold] = [(answers) => answers.at(-1)(), () => {}];
+  const [answerTheHeld, slowly] = [(answers) => answers.at(-2)(), (answers) => setTimeout(answers.at(-1), 2800)];
+  const [forgotten, slow] = await Promise.all([
+    count(3, [atOnce, hold, atOnce, atOnce]),
+    count(3, [atOnce, hold, answerTheHeld, slowly]),
+  ]);
   assert.deepEqual({ forgotten, slow }, { forgotten: 2, slow: 2 });
 });
