@@ -42,7 +42,7 @@ A dial to a name with one address opens one socket, as before. These are the SYN
 | the first 40 s, healthy | 205, 213, 188 | 194, 209, 200 |
 | 22 s from a crash that lasts 2 s | 540, 539, 539 | 536, 533, 563 |
 
-No client missed a round. The 563 is 4% above the others, and we did not find out why. 40,000 clients were not run.
+Every client had at least 30 rounds in each run. The 563 is 4% above the others, and we did not find out why. 40,000 clients were not run.
 Two cases do cost more. The first dial to a name with several addresses, all over 300 ms away, opens a second socket, though it makes no second handshake. And a mirror whose answers go from
 under 1.25 s to over 2.5 s gets one more handshake for each connection on which that happens. By then the read has gone to every other mirror too.
 
@@ -54,7 +54,7 @@ Those without a figure were only argued.
 | a silent address | Set `net.Dialer.Timeout`, which shares the time out. | It passes PR3's script. But every dial then waits 2.5 s for the dead address, and a hearing has 0.75 s. |
 | the same, in Node | Raise `autoSelectFamilyAttemptTimeout`. | Node drops an attempt when it begins the next, so any value fails either distant mirrors or quick failover. |
 | old addresses | Use them at once, and look up behind. | That saves a look-up's time, but the first dial after a planned move goes to the old machine. With the head start, a healthy run dials what it did before. |
-| a dead name server | Raise the limits from 5 s to 15 s. | Every silent server would cost that. Instead the Go client stops its clock during a look-up, but only until any server has answered. After that a bad name is the likelier cause. `upstream` and the members kept their limits: a command's first request has at least 15 s, and servers try again. |
+| a dead name server | Raise the limits from 5 s to 15 s. | Every silent server would cost that. Instead the Go client stops its clock during a look-up, but only until any server has answered. After that a bad name is the likelier cause. `upstream` and the members kept their limits: a request for the genesis or the status has at least 15 s, and servers try again. |
 | Node's two threads | Only `dns.Resolver`, which needs none. | It knows no hosts file and no search domains. |
 | | Only one system look-up for each name. | Two bad names would still hold both threads. So a name that fails rests for five times as long as it took, and `dns.Resolver` stands in for it, and for a new name that waits 300 ms. |
 | a forgotten connection | `TCP_USER_TIMEOUT` | It tells a dead path from a slow server exactly, and costs no dial. But Node lacks it, and so does Go outside Linux. |

@@ -1,6 +1,6 @@
 // The little of Node that the dialler uses. Node's own types would let the rest of the package use it by mistake.
 declare module "node:dns/promises" {
-  class Resolver {
+  export class Resolver {
     constructor(options: { timeout: number; tries: number });
     resolve(host: string, type: "A" | "AAAA"): Promise<string[]>;
   }
