@@ -110,3 +110,9 @@ test("names that hang delay no other, and mostly leave the system's threads alon
   for (let second = 0; second < 50; second++) await elapse(after(1000).then(() => bad.forEach(dial)));
   assert.equal(world.lookUps, 3);
 });
+
+test("a name with thousands of addresses costs little", async (t) => {
+  const many = Array.from({ length: 4000 }, (_, i) => `198.18.${i >> 8}.${i & 255}`);
+  const world = newWorld(t, many, Object.fromEntries(many.map((address) => [address, "refuses"])));
+  await want(world, diallerOf("a.test"), "refuses", 50, many.slice(0, 32));
+});

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/net/idna"
 )
 
-// mostNames bounds a dialler's memory, since other members choose some of the names.
-const mostNames = 4096
+// These bound a dialler's memory and work, since other members choose some of the names, and their answers.
+const mostNames, mostAddresses = 4096, 32
 
 // A name is what is known of a host.
 type name struct {
@@ -68,7 +68,7 @@ func (n *name) noteAnswer(found []net.IPAddr, err error) {
 	defer n.mu.Unlock()
 	if failure, ok := errors.AsType[*net.DNSError](err); err == nil || (ok && failure.IsNotFound) {
 		n.ips = nil
-		for _, ip := range found {
+		for _, ip := range found[:min(len(found), mostAddresses)] {
 			n.ips = append(n.ips, ip.String())
 		}
 	}

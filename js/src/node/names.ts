@@ -7,6 +7,8 @@ import { sleep } from "../client/http.js";
 export const HEAD_START = 300;
 /** After a look-up has failed, its name leaves the system alone for so many times as long as that took. */
 const REST = 5;
+/** Whoever owns a name could give it thousands. */
+const MOST_ADDRESSES = 32;
 
 /** What is known of a host. */
 export class Name {
@@ -38,7 +40,8 @@ export class Name {
   /** A failure leaves the old addresses, unless the name is gone. */
   async #askSystem(began: number): Promise<string[]> {
     try {
-      return (await dns.lookup(this.host, { all: true })).map(({ address }) => address);
+      const found = await dns.lookup(this.host, { all: true });
+      return found.slice(0, MOST_ADDRESSES).map(({ address }) => address);
     } catch (error) {
       if ((error as { code?: string }).code === "ENOTFOUND") this.addresses = [];
       else this.#restsUntil = performance.now() + REST * (performance.now() - began);
@@ -52,5 +55,5 @@ async function askServers(host: string): Promise<string[]> {
   const resolver = new dns.Resolver({ timeout: 1000, tries: 2 });
   const [four, six] = await Promise.allSettled([resolver.resolve(host, "A"), resolver.resolve(host, "AAAA")]);
   if (four.status === "rejected" && six.status === "rejected") throw four.reason;
-  return [four, six].flatMap((answer) => (answer.status === "fulfilled" ? answer.value : []));
+  return [four, six].flatMap((answer) => (answer.status === "fulfilled" ? answer.value : [])).slice(0, MOST_ADDRESSES);
 }
