@@ -89,7 +89,7 @@ test("a name keeps its addresses until a name server says otherwise", async (t) 
   await want(world, dialler, B, 0, [B]);
   world.isDown = true;
   for (let i = 0; i < 3; i++) {
-    await want(world, dialler, B, 300, [B]);
+    await want(world, dialler, B, i === 0 ? 2000 : 300, [B]); // at first, an outage looks like a slow answer
     await elapse(after(6000));
   }
   Object.assign(world, { isDown: false, addresses: [A] });
@@ -115,4 +115,13 @@ test("a name with thousands of addresses costs little", async (t) => {
   const many = Array.from({ length: 4000 }, (_, i) => `198.18.${i >> 8}.${i & 255}`);
   const world = newWorld(t, many, Object.fromEntries(many.map((address) => [address, "refuses"])));
   await want(world, diallerOf("a.test"), "refuses", 50, many.slice(0, 32));
+});
+
+test("a slow answer still keeps a dial from the old address", async (t) => {
+  const [world, dialler] = [newWorld(t, [A]), diallerOf("a.test")];
+  await want(world, dialler, A, 0, [A]);
+  Object.assign(world, { addresses: [B], takes: 500 });
+  await want(world, dialler, B, 500, [B]);
+  Object.assign(world, { addresses: [A], takes: 1900 });
+  await want(world, dialler, A, 1900, [A]);
 });

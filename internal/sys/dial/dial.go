@@ -14,8 +14,12 @@ import (
 	"time"
 )
 
-// headStart is that of a look-up over a name's old addresses, and the least that an address has over the next.
-const headStart = 300 * time.Millisecond
+const (
+	// headStart is the least that an address has over the next, and that a look-up has over a name's old addresses.
+	headStart = 300 * time.Millisecond
+	// patience is a look-up's head start if the last one was answered in that time. An old address may be a stranger's.
+	patience = 2 * time.Second
+)
 
 // A Func is [net.Dialer.DialContext].
 type Func = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -51,7 +55,7 @@ func (d *Dialler) Dial(ctx context.Context, network, address string) (net.Conn, 
 		running int
 		failure error
 	)
-	ended, answered, next := make(chan attempt), asked.done, time.NewTimer(headStart-time.Since(asked.at))
+	ended, answered, next := make(chan attempt), asked.done, time.NewTimer(asked.headStart-time.Since(asked.at))
 	defer next.Stop()
 	for {
 		select {

@@ -23,12 +23,14 @@ type name struct {
 	ips      []string // of the last answer, in the resolver's order
 	lost     []string // those of them that a later one has beaten, and that have not won since
 	distance time.Duration
+	isPrompt bool // the last look-up was answered within [patience]
 }
 
 type lookup struct {
-	at   time.Time
-	done chan struct{} // is closed when err is set
-	err  error
+	at        time.Time
+	headStart time.Duration
+	done      chan struct{} // is closed when err is set
+	err       error
 }
 
 // ASCII returns a host's name in the form that name servers and certificates have.
@@ -56,7 +58,10 @@ func (d *Dialler) ask(host string) (*name, *lookup) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.asked == nil {
-		n.asked = &lookup{at: time.Now(), done: make(chan struct{})}
+		n.asked = &lookup{at: time.Now(), headStart: headStart, done: make(chan struct{})}
+		if n.isPrompt {
+			n.asked.headStart = patience
+		}
 		go func() { n.noteAnswer(find(context.Background(), host)) }() // the resolver has limits of its own
 	}
 	return n, n.asked
@@ -72,6 +77,7 @@ func (n *name) noteAnswer(found []net.IPAddr, err error) {
 			n.ips = append(n.ips, ip.String())
 		}
 	}
+	n.isPrompt = err == nil && time.Since(n.asked.at) < patience
 	n.asked.err = cmp.Or(err, errors.New("the name has no address"))
 	close(n.asked.done)
 	n.asked = nil

@@ -3,8 +3,10 @@
 import dns from "node:dns/promises";
 import { sleep } from "../client/http.js";
 
-/** In milliseconds, that of a look-up over a name's old addresses, and the least that an address has over the next. */
+/** In milliseconds, the least that an address has over the next, and that a look-up has over a name's old addresses. */
 export const HEAD_START = 300;
+/** A look-up's head start if the last one was answered in this time. An old address may be a stranger's. */
+const PATIENCE = 2000;
 /** After a look-up has failed, its name leaves the system alone for so many times as long as that took. */
 const REST = 5;
 /** Whoever owns a name could give it thousands. */
@@ -16,6 +18,7 @@ export class Name {
   addresses: string[] = [];
   #asked?: { answered: Promise<string[]>; at: number };
   #restsUntil = 0;
+  #headStart = HEAD_START;
 
   constructor(readonly host: string) {}
 
@@ -23,7 +26,7 @@ export class Name {
   async lookUp(signal: AbortSignal): Promise<void> {
     const { answered, at } = (this.#asked ??= this.#ask());
     try {
-      await Promise.race([answered, sleep(at + HEAD_START - performance.now(), signal)]);
+      await Promise.race([answered, sleep(at + this.#headStart - performance.now(), signal)]);
       if (this.addresses.length > 0) return;
       this.addresses = await Promise.race([answered, askServers(this.host).catch(() => answered)]);
     } catch (error) {
@@ -34,7 +37,14 @@ export class Name {
   #ask(): { answered: Promise<string[]>; at: number } {
     const at = performance.now();
     const found = at < this.#restsUntil ? askServers(this.host) : this.#askSystem(at);
-    return { answered: found.then((all) => (this.addresses = all)).finally(() => (this.#asked = undefined)), at };
+    let isPrompt = false;
+    const answered = found
+      .then((all) => {
+        isPrompt = performance.now() - at < PATIENCE;
+        return (this.addresses = all);
+      })
+      .finally(() => ([this.#asked, this.#headStart] = [undefined, isPrompt ? PATIENCE : HEAD_START]));
+    return { answered, at };
   }
 
   /** A failure leaves the old addresses, unless the name is gone. */
