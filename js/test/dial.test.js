@@ -125,3 +125,10 @@ test("a slow answer still keeps a dial from the old address", async (t) => {
   Object.assign(world, { addresses: [A], takes: 1900 });
   await want(world, dialler, A, 1900, [A]);
 });
+
+test("a name keeps its addresses if only the family that it lacks is answered for", async (t) => {
+  const [world, dialler] = [newWorld(t, [A]), diallerOf("a.test")];
+  await want(world, dialler, A, 0, [A]);
+  dns.lookup.mock.mockImplementation(() => Promise.reject(Object.assign(failure("ENOTFOUND"), { errno: -3007 })));
+  await want(world, dialler, A, 0, [A]);
+});

@@ -11,6 +11,8 @@ const PATIENCE = 2000;
 const REST = 5;
 /** Whoever owns a name could give it thousands. */
 const MOST_ADDRESSES = 32;
+/** EAI_NODATA, which Node calls ENOTFOUND too. It also comes when one family has no address and the other no answer. */
+const NO_DATA = -3007;
 
 /** What is known of a host. */
 export class Name {
@@ -53,7 +55,8 @@ export class Name {
       const found = await dns.lookup(this.host, { all: true });
       return found.slice(0, MOST_ADDRESSES).map(({ address }) => address);
     } catch (error) {
-      if ((error as { code?: string }).code === "ENOTFOUND") this.addresses = [];
+      const { code, errno } = error as { code?: string; errno?: number };
+      if (code === "ENOTFOUND" && errno !== NO_DATA) this.addresses = [];
       else this.#restsUntil = performance.now() + REST * (performance.now() - began);
       throw error;
     }
