@@ -67,7 +67,7 @@ test("a silent kept connection is raced by a new one, and that of a slow server 
     const [sockets, answers] = [new Set(), []];
     const server = createServer(({ socket }, answer) => {
       sockets.add(socket);
-      answers.push(() => answer.writeHead(418).end());
+      answers.push((status = 418) => answer.writeHead(status).end());
       steps.shift()?.(answers);
     });
     await once(server.listen(0, "127.0.0.1"), "listening");
@@ -78,9 +78,11 @@ test("a silent kept connection is raced by a new one, and that of a slow server 
   }
   const [atOnce, hold] = [(answers) => answers.at(-1)(), () => {}];
   const [answerTheHeld, slowly] = [(answers) => answers.at(-2)(), (answers) => setTimeout(answers.at(-1), 2800)];
-  const [forgotten, slow] = await Promise.all([
+  const refuseThenAnswerTheHeld = (answers) => (answers.at(-1)(503), setTimeout(answers.at(-2), 200));
+  const [forgotten, slow, busy] = await Promise.all([
     count(3, [atOnce, hold, atOnce, atOnce]),
     count(3, [atOnce, hold, answerTheHeld, slowly]),
+    count(2, [atOnce, hold, refuseThenAnswerTheHeld]),
   ]);
-  assert.deepEqual({ forgotten, slow }, { forgotten: 2, slow: 2 });
+  assert.deepEqual({ forgotten, slow, busy }, { forgotten: 2, slow: 2, busy: 2 });
 });

@@ -36,6 +36,7 @@ export class Origin {
     let rival: Pool | undefined;
     return new Promise((resolve, reject) => {
       const takeOver = (response: Response) => {
+        if (response.status === 429 || response.status >= 500) return; // a busy server may yet answer the first
         resolve(response);
         this.#pool.close().catch(() => {}); // it finishes the requests that it has
         [this.#pool, rival] = [rival!, undefined];
