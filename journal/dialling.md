@@ -25,8 +25,8 @@ The 0.8 s of PR1 is a hearing's wait for any server that does not answer ([UC5](
 `internal/sys/dial` and `js/src/node` have the same ones. The browser dials for itself.
 
 1. **Every dial looks its name up, but a name has one look-up at a time, and no dial's end cancels it.** A resolver that needs 5 s to fail over thus gets there, and the next dial has the answer.
-2. **That look-up has a head start of 300 ms over the name's last addresses.** Only "no such host" erases those.
-3. **An address has 300 ms, and as long as the last socket took to open, before the next is tried beside it.** A refusal starts the next at once. The families take turns, and one that has lost goes last.
+2. **That look-up has a head start of 2 s over the name's last addresses,** or of 300 ms if the one before failed or took longer. Only "no such host" erases those.
+3. **An address has 300 ms, and as long as the last socket took to open, before the next is tried beside it.** A refusal starts the next at once. The families take turns, and one that has lost goes last. A name has at most 32.
 4. **A read that has had no answer for 2.5 s on a kept connection is raced on a new one,** if the last answer there began within 1.25 s, and somebody still wants the read.
 
 Only the clients need the fourth. Links between members and `upstream`'s connections have the kernel's probes, and their users try again.
@@ -68,7 +68,26 @@ Those without a figure were only argued.
 - **"One dialler will delete three."** The three were a line each. What they lacked was rules, so the product grew by about 300 lines of Go and 230 of TypeScript.
   The checks of certificates in `client` and `upstream` remain two, since their tests demand different things of two issuers with one name.
 
+## A second tester's findings
+Long-lived clients in Go and Node, of `e9cccf82` and of this design, each read a transcript four times from one mirror while its name moved. Each cell is one run on real processes, the same in both languages unless it says otherwise.
+
+| fault | `e9cccf82` | first design | now |
+| --- | --- | --- | --- |
+| The name moves, and look-ups take 0.5 s. The old address refuses. | 4 of 4 | 3 of 4 | 4 of 4 |
+| The same, but a stranger there answers 404. | 4 of 4 | None, since the reads kept the stranger's connection alive. | 4 of 4 |
+| The same, but it accepts and hangs. | 4 of 4 | 3 of 4. The first failed after 69 s in Go, and 5 s in Node. | 4 of 4 |
+| A mirror takes 3.2 s, and gives a second request a 503. | It answered. | None in Node, where any status won the race. | 4 of 4 |
+| The name server fails for IPv4, and says that there is no IPv6 address. | None | None in Node, which calls that `ENOTFOUND` too. | 4 of 4 |
+
+- **The head start was 300 ms for every look-up.** But a resolver is slowest when its old answer has run out, which is just when it learns of a move. So it is now 2 s until one look-up has failed or overrun.
+  The price is 1.7 s more, once for each name, at the start of an outage. Node's test of that first dial had to follow, since nothing tells the two cases apart at 300 ms.
+  Closing the connection when a late answer lacks its address was only argued. A slow resolver that rotates a few of many addresses would then close every one.
+- **A name with 4,000 addresses that refuse kept a core busy for over 25 s** in one dial with no deadline, since choosing each next one is quadratic. A member may announce such a name. Hence the 32.
+- **The last row is a likely outage,** since a resolver often remembers "no such record" for longer than an address.
+- **What held:** certificates by name and by address, wrong ones, and plain and TLS proxies with `NO_PROXY`. Open files and goroutines stayed level over 15 connections in Go, and files over 60 in Node. By reading, the only request that writes is a claim, which is sent again in every block anyway.
+
 ## What is left
+- A name that moves while its look-ups fail or take over 2 s is dialled at its old address. Over plain HTTP, a client stays with a stranger there for as long as it keeps that connection busy. It believes nothing that it gets.
 - A machine whose kernel accepts connections while its server hangs is not passed over for the name's next address. The dialler sees only the socket. Other mirrors in the list make up for it.
 - Addresses are remembered only in memory. A program that starts while DNS is down reaches no name.
 - A new Go client whose servers all refuse, or have names that hang, fails only when the resolver gives up. That is 10 s for each name server by default, and was 5 s in all.
