@@ -88,6 +88,11 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 		"the `NUMBER` of the newest protocol that this member sends, or lets the members switch to")
 	flags.StringSliceVar(&f.Upgrade.Without, "switch-without", nil,
 		"the `NAME` of a member for which the switch to a newer protocol need not wait; repeat it")
+	// Once over a third of the members set this, none sends early shares, and three fast clocks no longer leak a value.
+	// It is off because readers then wait for the 81st nearest member and not the 42nd. Turn it on, together, if the
+	// members' clocks cannot be trusted. See journal/head-start.md.
+	flags.BoolVar(&f.NoHeadStart, "no-head-start", false,
+		"send and use no early shares; all members stop once more than f have this set")
 	for _, name := range []string{"genesis", "peers", "keys", "dir"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}

@@ -52,6 +52,8 @@ type Config struct {
 	RestoreFrom []*upstream.Server
 	// Organisers are the keys of those whose claims this member offers before all others.
 	Organisers []spec.Hash
+	// NoHeadStart keeps this member from sending or using early shares.
+	NoHeadStart bool
 	// Upgrade bears on when the members switch to another protocol.
 	Upgrade upgrade.Choices
 	// Dial connects to another member's Listen address.
@@ -190,7 +192,7 @@ func (m *member) connect(listener net.Listener) (err error) {
 		Deliver: func(ctx context.Context, from int, lane mesh.Lane, data []byte) error {
 			return m.receive(ctx, m.Deliver, from, lane, data)
 		},
-		Linked: m.reveal.Linked, Answer: m.answerCall, AnswerAtOnce: m.answerHearing, MaxCall: changes.MaxMessage,
+		Linked: m.Linked, Answer: m.answerCall, AnswerAtOnce: m.answerHearing, MaxCall: changes.MaxMessage,
 	})
 	if err != nil {
 		return err

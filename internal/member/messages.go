@@ -13,6 +13,7 @@ import (
 type service func(*Services) Receiver
 
 func toReveal(s *Services) Receiver  { return s.reveal.Deliver }
+func toParts(s *Services) Receiver   { return s.parts.Deliver }
 func toFetcher(s *Services) Receiver { return s.history.others.Put }
 func toHistory(s *Services) Receiver { return s.history.questions.Put }
 func toChanges(s *Services) Receiver { return s.changes.Deliver }
@@ -58,6 +59,11 @@ var routes = indexRoutes([]route{
 	{&wire.WantRounds{}, toReveal, mesh.Fast, mesh.Unpaced, answeredIn(mesh.CatchUp, mesh.Unpaced)},
 	{&wire.Newest{}, toRevealIfHeld, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Openings{}, toReveal, mesh.Bulk, mesh.CatchUp, nil},
+
+	// Each seat pays for its own fast lane, whereas the bulk lanes share a budget that colluders can drain.
+	{&wire.EarlyShare{}, toReveal, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.HeldParts{}, toParts, mesh.Fast, mesh.Unpaced, answeredIn(mesh.Unpaced)},
+	{&wire.MaskPart{}, toParts, mesh.Fast, mesh.Unpaced, nil},
 
 	{&wire.Heartbeat{}, toMonitor, mesh.Fast, mesh.Unpaced, nil},
 

@@ -47,6 +47,10 @@ func (m *member) metrics() *prometheus.Registry {
 	gauge("peers_connected", "Members to which both lanes are up.", func() float64 { return float64(len(m.mesh.Peers())) })
 	flag("voting", "1 if this member votes, 0 while it rejoins or abstains.", m.voting)
 	flag("active", "1 if this member gets every share, 0 while it has no readers and is quiet.", m.reveal.Active)
+	flag("head_start", "1 if this member sends early shares.", func() bool {
+		return m.parts.Key(m.Chain.CommitteeOfRound(m.reveal.Next()).Number) != nil
+	})
+	counter("rounds_unmasked_total", "Rounds that this member opened with early shares.", m.reveal.Unmasked.Load)
 	counter("votes_signed_total", "Consensus votes signed.", m.counts.Votes.Load)
 	counter("failed_turns_total", "Turns of agreement that ended without a decision.", m.counts.FailedTurns.Load)
 	counter("peer_sent_bytes_total", "Bytes sent to members, TLS included.", func() uint64 {

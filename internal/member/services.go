@@ -25,6 +25,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/monitor"
 	"tallyglass.example/tallyglass/internal/member/order"
+	"tallyglass.example/tallyglass/internal/member/parts"
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
@@ -74,6 +75,7 @@ type Services struct {
 	changes   *changes.Service
 	pool      *pool.Pool // belongs to no committee, so claims wait through a handover
 	reveal    *reveal.Service
+	parts     *parts.Service
 	fetcher   *fetch.Fetcher
 	history   *historyPeers
 	monitor   *monitor.Monitor
@@ -205,9 +207,14 @@ func (s *Services) build() (err error) {
 	}
 	s.notes = phases.New(phases.Config{Chain: s.Chain, Newest: head.Round, Now: s.Now, Log: s.Log, Others: s.othersOf})
 	caught := func(peer int) { s.monitor.NoteWrongShare(peer) }
+	s.parts = parts.New(parts.Config{
+		Chain: s.Chain, Roster: s.roster, Net: s.out, Now: s.Now, Seed: s.Seed + 5, Off: s.NoHeadStart,
+		Next: func() uint64 { return s.reveal.Next() },
+	})
 	s.reveal = reveal.New(reveal.Config{
 		Chain: s.Chain, Roster: s.roster, Store: s.store, Net: s.out, Now: s.Now, Seed: s.Seed, OnWrongShare: caught,
 		OnShareHeardOf: func(peer int, round uint64) { s.monitor.NoteShare(peer, round) }, Notes: s.notes,
+		MaskKey: s.parts.Key,
 	})
 	s.history = &historyPeers{services: s, questions: inbox.New(account.Rest), others: inbox.New(account.Rest)}
 	s.fetcher = fetch.New(fetch.Config{
@@ -237,6 +244,7 @@ func (s *Services) Run(ctx context.Context) error {
 	g.Go(func() error { s.answerOverLinks(ctx); return nil })
 	g.Go(func() error { return s.holdHearings(ctx) })
 	g.Go(func() error { return s.reveal.Run(ctx) })
+	g.Go(func() error { s.parts.Run(ctx); return nil })
 	g.Go(func() error { return s.fetcher.Follow(ctx) })
 	g.Go(func() error { return s.history.handle(ctx, s.history.questions) })
 	g.Go(func() error { return s.history.handle(ctx, s.history.others) })
@@ -271,6 +279,12 @@ func (s *Services) Close() error {
 
 // Store returns the history that the member serves.
 func (s *Services) Store() *store.Store { return s.store }
+
+// Linked tells of a new link, before any message comes on it.
+func (s *Services) Linked(ctx context.Context, peer int) {
+	s.reveal.Linked(ctx, peer)
+	s.parts.Linked(peer)
+}
 
 // NoteReader tells that somebody waits for this member's next round, or has asked for its newest.
 func (s *Services) NoteReader() { s.reveal.NoteReader() }

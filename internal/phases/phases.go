@@ -74,8 +74,15 @@ type entry struct {
 	from    string
 	readers int
 	active  bool
+	masks   Masks
 	stall   time.Duration   // for which the process stood still before it served the round, at least
 	shares  []time.Duration // by peer: how long after the due time its share came, or 0 if it has not
+}
+
+// Masks tells what became of a round's early shares at a member.
+type Masks struct {
+	Ready    float64 `json:"masks_ready_ms,omitempty"` // when they had been checked, since the due time
+	Unmasked bool    `json:"unmasked,omitempty"`       // they opened the round
 }
 
 // A Moment is a time, with the CPU time that the process had used by then, if that was read.
@@ -133,6 +140,19 @@ func (n *Notes) Checked(first, last uint64, arrived Moment, from string) {
 		}
 	})
 }
+
+// MasksReady notes that a quorum of a round's early shares have proved right.
+func (n *Notes) MasksReady(round uint64) {
+	now := n.Moment().At
+	n.update(round, round, func(e *entry) { e.masks.Ready = inMS(now.Sub(n.Chain.Due(round))) })
+}
+
+// Unmasked notes that a round was opened with its early shares.
+func (n *Notes) Unmasked(round uint64) {
+	n.update(round, round, func(e *entry) { e.masks.Unmasked = true })
+}
+
+func inMS(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
 // Stored notes that the store has come as far as a round. One that got there unnoted, as history, has just arrived.
 func (n *Notes) Stored(newest uint64) {
@@ -208,6 +228,7 @@ type Note struct {
 	From    string          `json:"from,omitempty"`   // the upstream that gave it first
 	Readers int             `json:"readers"`          // that it was served to
 	Active  bool            `json:"active,omitempty"` // the member wanted every share
+	Masks
 }
 
 // A Mark says when a phase was reached.
@@ -222,16 +243,16 @@ func (n *Notes) Report(from uint64) Report {
 	newest, rounds := n.served, n.rounds
 	n.mu.Unlock()
 	r := Report{Started: n.startedAt(), Threads: runtime.GOMAXPROCS(0), Rounds: []Note{}}
-	ms := func(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 	for round := max(from, oldestKept(newest)); round <= newest; round++ {
 		e := &rounds[round%Kept]
 		if e.round != round {
 			continue
 		}
 		note := Note{Round: round, Phases: map[string]Mark{}, From: e.from, Readers: e.readers, Active: e.active}
+		note.Masks = e.masks
 		for phase := range count {
 			if e.has(phase) {
-				note.Phases[phase.String()] = Mark{ms(n.lag(e, phase)), ms(e.reached[phase].CPU)}
+				note.Phases[phase.String()] = Mark{inMS(n.lag(e, phase)), inMS(e.reached[phase].CPU)}
 			}
 		}
 		r.Rounds = append(r.Rounds, note)

@@ -124,6 +124,29 @@ func ParseWideG1(b []byte) (G1, error) {
 	return p, nil
 }
 
+// ParseWideG2 is [ParseWideG1] for the other curve.
+func ParseWideG2(b []byte) (p G2, err error) {
+	if len(b) != 2*G2Size {
+		return G2{}, ErrPoint
+	}
+	for i, coordinate := range []*fp.Element{&p.X.A1, &p.X.A0, &p.Y.A1, &p.Y.A0} {
+		err = errors.Join(err, coordinate.SetBytesCanonical(b[i*fp.Bytes:][:fp.Bytes]))
+	}
+	if err != nil || p.IsInfinity() || !p.IsOnCurve() {
+		return G2{}, ErrPoint
+	}
+	return p, nil
+}
+
+// IntoG1 returns a point of the curve without its part of small order.
+func IntoG1(p G1) G1 {
+	if p.IsInSubGroup() {
+		return p
+	}
+	cofactor := fr.NewElement(seed + 1) // by which gnark-crypto multiplies, to clear it
+	return Mul1(*p.ClearCofactor(&p), *cofactor.Inverse(&cofactor))
+}
+
 // AppendG1 appends the compressed encoding of p.
 func AppendG1(b []byte, p G1) []byte { e := p.Bytes(); return append(b, e[:]...) }
 

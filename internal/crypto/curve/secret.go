@@ -18,6 +18,16 @@ func NewSecret(random io.Reader) *Secret {
 	return s
 }
 
+// SecretOf turns a scalar into a secret.
+func SecretOf(x Scalar) *Secret {
+	s := new(Secret)
+	s.k.SetBytes(x.Marshal())
+	return s
+}
+
+// IsZero reports whether s is zero, by which no other method will multiply.
+func (s *Secret) IsZero() bool { return s.k.IsZero() == 1 }
+
 // Mul1 returns s·p. It refuses a point outside G1, which would leak s modulo
 // the point's small order.
 func (s *Secret) Mul1(p G1) (G1, error) {

@@ -127,6 +127,9 @@ func NewCommittee(keys []Key, threshold int) *Committee {
 // Size returns the number of members.
 func (c *Committee) Size() int { return len(c.ekHat) }
 
+// EKHat returns the members' keys in G2, which must not be changed.
+func (c *Committee) EKHat() []curve.G2 { return c.ekHat }
+
 // Threshold returns how many shares open a secret.
 func (c *Committee) Threshold() int { return c.threshold }
 

@@ -24,6 +24,7 @@ type Private struct {
 	Link        ed25519.PrivateKey
 	Dealing     ed25519.PrivateKey
 	Consensus   ed25519.PrivateKey
+	masks       Seed
 
 	// Name, if set, is the only seat that the keys may take. A renewal's keys can stay unused on a
 	// server. A colluder that stole them could otherwise put them in its own seat, and lure the server there.
@@ -57,7 +58,14 @@ func Derive(seed Seed) *Private {
 		Link:        seed.signing("link"),
 		Dealing:     seed.signing("dealing"),
 		Consensus:   seed.signing("consensus"),
+		masks:       Seed(seed.signingSeed("masks")),
 	}
+}
+
+// MaskStream returns the randomness of this member's part of a committee's mask key.
+// It is the same after every start, since a second part would convict the member.
+func (k *Private) MaskStream(committee [32]byte) io.Reader {
+	return k.masks.stream("masks/" + string(committee[:]))
 }
 
 // ComeFrom reports whether these are the node keys of a seed. It costs much less than [Derive].

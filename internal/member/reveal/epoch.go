@@ -1,6 +1,8 @@
 package reveal
 
 import (
+	"sync"
+
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
@@ -20,6 +22,10 @@ type Epoch interface {
 	Suspects(j int, shares []pvss.Share) []pvss.Share
 	// Decrypts reports whether a single share is right.
 	Decrypts(j int, s pvss.Share) bool
+	// R returns the public point that a round's shares were encrypted with.
+	R(j int) curve.G1
+	// Encrypted returns a member's encrypted share. It is safe for concurrent use.
+	Encrypted(j, member int) (curve.G1, error)
 }
 
 // prepared is an Epoch with all its slow work done, so that nothing but sending
@@ -32,17 +38,15 @@ type prepared struct {
 	// The rest is needed only to find out whose share is wrong.
 	scheme    *dealing.Scheme
 	set       dealing.Set
-	r         []curve.G1         // by round: the public point that its shares were encrypted with
-	encrypted map[int][]curve.G1 // if the set is not mixed: by member, once a share of theirs was in doubt
+	r         []curve.G1 // by round: the public point that its shares were encrypted with
+	encrypted sync.Map   // if the set is not mixed: []curve.G1 by member, once a share of theirs has been checked
 }
 
 // Prepare decrypts a member's shares of a sealed epoch, for its rounds after opened.
 func Prepare(
 	committee *spec.Committee, sealed spec.Epoch, set dealing.Set, self int, dk *curve.Secret, opened uint64,
 ) (Epoch, error) {
-	e := &prepared{
-		v: make([]curve.G2, committee.RoundsPerEpoch), scheme: committee.Scheme(), set: set, encrypted: map[int][]curve.G1{},
-	}
+	e := &prepared{v: make([]curve.G2, committee.RoundsPerEpoch), scheme: committee.Scheme(), set: set}
 	e.verifiers = make([]*pvss.Verifier, committee.RoundsPerEpoch)
 	var err error
 	e.r, err = e.scheme.ProvedR(sealed.Header.Epoch, set)
@@ -97,7 +101,7 @@ func (e *prepared) Suspects(j int, shares []pvss.Share) []pvss.Share {
 	encrypted := make([]curve.G1, len(shares))
 	for i, s := range shares {
 		var err error
-		encrypted[i], err = e.encryptedShare(j, s.Member)
+		encrypted[i], err = e.Encrypted(j, s.Member)
 		if err != nil {
 			return shares
 		}
@@ -106,19 +110,23 @@ func (e *prepared) Suspects(j int, shares []pvss.Share) []pvss.Share {
 }
 
 func (e *prepared) Decrypts(j int, s pvss.Share) bool {
-	encrypted, err := e.encryptedShare(j, s.Member)
+	encrypted, err := e.Encrypted(j, s.Member)
 	return err == nil && e.scheme.Committee.Decrypts(s, e.r[j], encrypted)
 }
 
-func (e *prepared) encryptedShare(j, member int) (_ curve.G1, err error) {
+func (e *prepared) R(j int) curve.G1 { return e.r[j] }
+
+func (e *prepared) Encrypted(j, member int) (curve.G1, error) {
 	if e.scheme.Mixed {
 		return curve.Decompress(e.set.Shares[j*e.scheme.RowSize()+member*curve.G1Size:][:curve.G1Size])
 	}
-	if e.encrypted[member] == nil {
-		e.encrypted[member], err = e.scheme.Encrypted(e.set, member)
-		if err != nil {
-			return curve.G1{}, err
-		}
+	if mixed, known := e.encrypted.Load(member); known {
+		return mixed.([]curve.G1)[j], nil
 	}
-	return e.encrypted[member][j], nil
+	mixed, err := e.scheme.Encrypted(e.set, member)
+	if err != nil {
+		return curve.G1{}, err
+	}
+	e.encrypted.Store(member, mixed)
+	return mixed[j], nil
 }

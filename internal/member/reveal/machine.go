@@ -3,7 +3,7 @@
 // behind skips the rounds that others have provably opened, and package fetch brings them.
 //
 // [Machine] holds all the rules for new rounds, and touches no disk, socket or clock: release.go
-// says when a share may leave, and quiet.go who gets it.
+// says when a share may leave, quiet.go who gets it, and early.go how it gets a head start.
 // [Service] runs one against real ones, for each committee in turn. It copies the rounds of
 // committees in which the member has no seat (follow.go). It also answers peers from the store, and
 // opens again the old rounds that every store has lost (lost.go).
@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/crypto/mask"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/schedule"
@@ -94,6 +95,9 @@ type Machine struct {
 	caughtUpAt          uint64    // and what next was at that time
 
 	presence presence
+
+	maskKey  *mask.Key // nil unless it takes part in the head start
+	unmasked uint64    // the newest round that early shares have opened
 
 	unsent wire.RevealedShares
 	opened []spec.Opening
@@ -220,6 +224,8 @@ func (m *Machine) Receive(from int, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.RevealedShares:
 		m.receiveShares(from, message)
+	case *wire.EarlyShare:
+		m.receiveEarly(from, message)
 	case *wire.Openings:
 		m.receiveOpenings(from, message)
 	case *wire.Newest:
@@ -370,6 +376,7 @@ func (m *Machine) Advance(now time.Time) (opened []spec.Opening, wake time.Time)
 	if e, _ := m.round(m.released + 1); e != nil && m.pipelineHasRoom(now) {
 		wake = earlier(wake, m.releaseAt(m.released+1, now))
 	}
+	wake = m.releaseEarly(now, wake)
 	if more { // but first these can be stored and served
 		wake = now
 	}
@@ -394,7 +401,10 @@ func (m *Machine) openReady(now time.Time) (more bool) {
 			open(secrets...)
 			return true
 		}
-		s, ok := m.interpolate(now)
+		s, ok := m.unmask(now)
+		if !ok {
+			s, ok = m.interpolate(now)
+		}
 		if !ok {
 			return false
 		}

@@ -37,5 +37,9 @@ func (s *Service) advance(m *Machine, p *progress) (opened []spec.Opening, wake 
 	if len(opened) > 0 {
 		s.Notes.Checked(first, m.Next()-1, phases.Moment{At: p.inputAt}, "")
 	}
+	if len(opened) > 0 && m.unmasked >= first {
+		s.Notes.Unmasked(m.unmasked)
+		s.Unmasked.Add(1)
+	}
 	return opened, wake
 }

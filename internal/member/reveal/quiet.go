@@ -213,14 +213,18 @@ func (m *Machine) announce(now, wake time.Time) time.Time {
 	if !m.toAnnounce {
 		return wake
 	}
-	if missed := m.missedActive(); missed && within(now, m.openedAt, missedAfter) {
-		return earlier(wake, m.openedAt.Add(missedAfter))
+	from, known := m.quorumHeardAt(now)
+	if !known {
+		return earlier(wake, m.openedAt.Add(announceAfter))
+	}
+	if missed := m.missedActive(); missed && within(now, from, missedAfter) {
+		return earlier(wake, from.Add(missedAfter))
 	} else if p := m.lastOpened; missed && !p.hurried {
 		p.hurried = true
 		m.net.Send(&wire.Opened{Round: p.round, Opening: p.opening}, m.othersWhere(m.isQuiet)...)
 	}
-	if within(now, m.openedAt, announceAfter) {
-		return earlier(wake, m.openedAt.Add(announceAfter))
+	if within(now, from, announceAfter) {
+		return earlier(wake, from.Add(announceAfter))
 	}
 	m.toAnnounce = false
 	p, heard := m.lastOpened, make([]byte, (m.committee.Size()+7)/8)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
+	"tallyglass.example/tallyglass/internal/crypto/mask"
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
@@ -45,12 +46,17 @@ type Config struct {
 	// OnShareHeardOf is told of each share that this member did not ask for, and that an opener says it got.
 	OnShareHeardOf func(peer int, round uint64)
 	Notes          *phases.Notes // optional
+	// MaskKey, if set, returns the key for a committee's early shares, or nil if none are to be sent or used.
+	MaskKey func(committee uint64) *mask.Key
 }
 
 // A Service runs a Machine. Preparing epochs, writing rounds, answering from history
 // and reopening lost rounds each have their own goroutine, so releasing waits for none.
 type Service struct {
 	Config
+	// Unmasked counts the rounds that were opened with early shares.
+	Unmasked atomic.Uint64
+
 	messages, requests *inbox.Inbox
 	opened             chan openedRound
 	next               atomic.Uint64
@@ -197,6 +203,7 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 	timer, newest := time.NewTimer(0), seat.Committee
 	var asking delay.Pacer
 	var noted progress
+	var verdicts chan verdict // of the check of early shares that is under way
 	for m.Next() <= schedule.LastRound(seat.Committee) {
 		epoch, room := m.Wants()
 		if room && (p.result == nil || p.number != epoch) {
@@ -216,6 +223,8 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 		case ticket := <-s.messages.C:
 			noted.inputAt = s.Now()
 			_ = s.messages.Drain(ticket, receive) // receive never fails
+		case v := <-verdicts:
+			m.takeVerdict(v)
 		case e := <-p.result:
 			if e != nil && s.Chain.CommitteeAt(p.number).Number == seat.Number {
 				m.Add(e)
@@ -230,9 +239,15 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 			m.PaceFor(schedule.OfCommittee(c))
 		}
 		s.tellOfStore(m, schedule.LastRound(seat.Committee))
+		if s.MaskKey != nil {
+			m.maskKey = s.MaskKey(seat.Number)
+		}
 		opened, wake := s.advance(m, &noted)
 		s.publish(ctx, m, opened)
 		now := s.Now()
+		if check := m.earlyCheck(now); check != nil {
+			verdicts = s.startCheck(g, check)
+		}
 		// Nobody speaks unasked before a round is due. But it may only seem so early, to an old disk and a slow clock.
 		if !s.corroborated && s.overdue() < 0 && asking.Ready(now, maxSleep/2) {
 			s.Net.Send(&wire.WantRounds{First: m.Next()}, s.Net.Peers()...)
@@ -243,6 +258,20 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 			sharpen(sleep)
 		}
 	}
+}
+
+// startCheck checks early shares on a goroutine of its own, so that no plain share waits for that.
+func (s *Service) startCheck(g *errgroup.Group, check func(now func() time.Time) verdict) chan verdict {
+	result := make(chan verdict, 1)
+	g.Go(func() error {
+		v := check(s.Now)
+		if v.masked != nil {
+			s.Notes.MasksReady(v.round)
+		}
+		result <- v
+		return nil
+	})
+	return result
 }
 
 // tellOfStore tells a machine how far the chain has come. last is its committee's last round.

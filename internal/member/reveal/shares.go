@@ -22,6 +22,8 @@ type roundShares struct {
 	heard   []bool // by member: it has sent a share, even if only after the round opened
 	opening spec.Opening
 	hurried bool // the quiet members have had it ahead of its announcement
+
+	earlyShares
 }
 
 type shareState uint8

@@ -88,6 +88,26 @@ func (m *Opened) code(c *codec) {
 	c.bytes(&m.Heard)
 }
 
+func (m *EarlyShare) code(c *codec) {
+	number(c, &m.Round, 8)
+	c.fixed(m.Key[:])
+	c.fixed(m.Point[:])
+}
+
+func (m *HeldParts) code(c *codec) {
+	number(c, &m.Committee, 8)
+	c.flag(&m.Asks)
+	number(c, &m.At, 1)
+	c.bytes(&m.Summary)
+}
+
+func (m *MaskPart) code(c *codec) {
+	number(c, &m.Committee, 8)
+	number(c, &m.Dealer, 2)
+	c.bytes(&m.Part)
+	c.bytes(&m.Proof)
+}
+
 func (m *HeightClaim) code(c *codec) {
 	number(c, &m.Certified, 8)
 	number(c, &m.Committee, 8)
