@@ -7,6 +7,10 @@ import (
 	"tallyglass.example/tallyglass/lab/check/history"
 )
 
+// HeadStart is how long before its due time a round's early shares leave. So one round that falls
+// due so soon after a halt has begun may still open. The figure is the promise's, and not the product's.
+func HeadStart(period time.Duration) time.Duration { return min(200*time.Millisecond, period/2) }
+
 func (j *judge) judgeClaim(c history.Claim) {
 	switch c.Duty {
 	case history.OnSchedule:
@@ -18,7 +22,7 @@ func (j *judge) judgeClaim(c history.Claim) {
 		j.judgeGaps(c)
 	case history.Halted:
 		seen := j.arrivals.before(c.To)
-		j.require(Halts, seen <= j.RoundAt(c.From), "round %d came out in the halt from %v to %v", seen, j.at(c.From), j.at(c.To))
+		j.require(Halts, seen <= j.RoundAt(c.From.Add(HeadStart(j.Period()))), "round %d came out in the halt from %v to %v", seen, j.at(c.From), j.at(c.To))
 	case history.Readable:
 		j.judgeReadable(c)
 	case history.Resumes:

@@ -138,6 +138,9 @@ func (j *judge) sweeps(swept map[[3]uint64]bool) {
 	}
 }
 
+// headStart is P23's one limit, in ms: a round whose early shares have left may open as a halt begins.
+const headStart = 200
+
 // beacon judges when rounds first appeared, anywhere and at each mirror: in time, and never in a halt.
 func (j *judge) beacon() {
 	last := j.newestBefore(never)
@@ -145,7 +148,7 @@ func (j *judge) beacon() {
 		before, e := j.anywhere[r-1], event{kind: "beacon", num: r, got: cmp.Or(j.anywhere[r], j.end)}
 		j.expect(4, r > last || j.anywhere[r] > 0, e, "nobody ever saw it")
 		for _, s := range j.spans["halt"] {
-			if j.due(r) > s.from && j.due(r) < s.to {
+			if j.due(r)-headStart > s.from && j.due(r) < s.to {
 				j.expect(23, e.got >= s.to, e, "it was published in a halt")
 			}
 		}

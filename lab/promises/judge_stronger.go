@@ -103,7 +103,7 @@ func (j *judge) strongerServers() {
 		}
 	}
 	for _, s := range j.spans["outage"] {
-		for r := j.chain.RoundAt(time.UnixMilli(s.from)) + 1; j.due(r) < s.to; r++ {
+		for r := j.chain.RoundAt(time.UnixMilli(s.from+headStart)) + 1; j.due(r) < s.to; r++ {
 			e := event{kind: "beacon", num: r, got: cmp.Or(j.anywhere[r], never)}
 			j.expect(strong+23, e.got >= s.to, e, "it was published while over f members were dead")
 		}

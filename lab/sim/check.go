@@ -27,6 +27,7 @@ type ledger struct {
 	// Honest members only.
 	signers, resumed memberSets // by height
 	released         memberSets // by round
+	releasedEarly    memberSets // the same, under a mask
 	votedAt          map[int]time.Time
 	restored         map[int]bool // they have had an old record that nobody could prove old
 	copiedAt         memberSets   // by height: they have had an old record that had begun to vote there
@@ -68,7 +69,7 @@ func newLedger() ledger {
 		headers: firsts[uint64, spec.Hash]{}, rounds: firsts[uint64, string]{}, seeds: firsts[uint64, string]{},
 		ballots: firsts[seat, wire.Ballot]{}, signatures: firsts[seat, string]{},
 		signers: memberSets{}, resumed: memberSets{}, released: memberSets{}, votedAt: map[int]time.Time{},
-		values: firsts[uint64, spec.Opening]{}, restored: map[int]bool{}, copiedAt: memberSets{},
+		values: firsts[uint64, spec.Opening]{}, restored: map[int]bool{}, copiedAt: memberSets{}, releasedEarly: memberSets{},
 	}
 }
 
@@ -122,6 +123,8 @@ func (s *simulation) checkSent(p *process, message wire.Message, to []int) {
 		if !s.signatures.agree(place, string(m.Signatures)) && !s.atRisk(m.Height) {
 			s.complain(doubleVote, "%v signed two blocks at height %d", p, m.Height)
 		}
+	case *wire.EarlyShare:
+		s.checkEarlyShare(p, m.Round)
 	case *wire.RevealedShares:
 		for i := range uint64(len(m.Points) / curve.WideG1Size) {
 			s.checkShare(p, m.First+i)
@@ -183,21 +186,26 @@ func (s *simulation) checkShare(p *process, round uint64) {
 	if s.released[round][p.member] {
 		return
 	}
-	c, sealedAt := s.lineage.CommitteeOfRound(round), s.HeightOf(s.EpochOf(round))+1
-	due, releases := s.Due(round), len(s.released[round])+s.colludersIn(c)
-	if releases > c.Size()/2 {
+	c := s.lineage.CommitteeOfRound(round)
+	due := s.Due(round)
+	if len(s.released[round])+s.colludersIn(c) > c.Size()/2 {
 		due = due.Add(-s.Period())
 	}
-	if before, last := c.Previous(), c.FirstRound(c.Since)-1; before != nil && len(s.released[last])+s.colludersIn(before) < before.Quorum() {
+	if before, last := c.Previous(), c.FirstRound(c.Since)-1; before != nil && !s.couldOpen(before, last) {
 		s.fail(earlyShare, "%v released its share of round %d before the committee before had opened round %d", p, round, last)
 	}
-	if sealer := s.lineage.CommitteeOfHeight(sealedAt); len(s.signers[sealedAt])+s.colludersIn(sealer) < sealer.Quorum() {
-		s.fail(earlyShare, "%v released its share of round %d, which is not sealed", p, round)
-	}
-	if early := due.Sub(p.now()); early > 0 && releases < c.Quorum() {
+	s.checkSealed(p, round)
+	if early := due.Sub(p.now()); early > 0 && !s.couldOpen(c, round) {
 		s.fail(earlyShare, "%v released its share of round %d %v early", p, round, early)
 	}
 	s.released.add(round, p.member)
+}
+
+func (s *simulation) checkSealed(p *process, round uint64) {
+	sealedAt := s.HeightOf(s.EpochOf(round)) + 1
+	if sealer := s.lineage.CommitteeOfHeight(sealedAt); len(s.signers[sealedAt])+s.colludersIn(sealer) < sealer.Quorum() {
+		s.fail(earlyShare, "%v released its share of round %d, which is not sealed", p, round)
+	}
 }
 
 // atRisk reports whether so many have resumed at a height, or had old disks, that a fork there is the risk that the guide warns of.
@@ -290,6 +298,7 @@ func (s *simulation) checkRound(p *process, round *spec.Round) {
 	if err := s.lineage.CheckRound(round); err != nil {
 		s.fail(fork, "%v serves round %d with a false proof: %v", p, round.Number, err)
 	}
+	s.checkOpened(p, round.Number)
 }
 
 // checkStores demands, at the end, that every honest member serves every round that anybody ever did.

@@ -247,8 +247,9 @@ func (s *simulation) start(m *machine) {
 	cfg := member.Config{
 		Chain: p.chain, Record: m.path(m.keys[0].record()), Dir: m.path(dataFolder), Contacts: s.contacts,
 		Log: slog.New(storyHandler{slog.DiscardHandler, s, m}), Now: m.now, Upgrade: m.release.Choices, RestoreFrom: s.mirrors(),
-		Order: func(height uint64, seed []byte) schedule.Order { return s.shuffle(p, height, seed) },
-		Seed:  s.seed<<24 | uint64(m.index)<<16 | m.starts<<4,
+		Order:       func(height uint64, seed []byte) schedule.Order { return s.shuffle(p, height, seed) },
+		NoHeadStart: m.release.old,
+		Seed:        s.seed<<24 | uint64(m.index)<<16 | m.starts<<4,
 		Links: func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {
 			if m.tactics != nil {
 				return colludingNetwork{out, s, p, whole.Watch(p.chain), new(sync.Map)}, in

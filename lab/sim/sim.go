@@ -18,6 +18,7 @@
 //	harm.go       what a fault does to a disk
 //	recovery.go   what operators do afterwards, and what must then follow
 //	check.go      what must hold at every moment
+//	early.go      what must hold of early shares
 //
 // lab/README.md tells how to run it, and what it leaves out.
 package sim

@@ -22,7 +22,9 @@ type release struct {
 }
 
 // drops reports whether a kind of message is unknown to the release.
-func (r release) drops(kind string) bool { return r.old && strings.Contains(kind, "Piece") }
+func (r release) drops(kind string) bool {
+	return r.old && (strings.Contains(kind, "Piece") || strings.Contains(kind, "Part") || kind == "EarlyShare")
+}
 
 func (s *simulation) oldRelease() release {
 	return release{upgrade.Choices{Limit: version.Whole}, true, s.certified}

@@ -262,8 +262,8 @@ func (c *checker) readsIn(s span) []read {
 }
 
 func (c *checker) checkHalt(halt span) {
-	// A round that was already due may open from shares that were on their way.
-	last := c.chain.RoundAt(halt.From)
+	// A round that was already due, or in its head start, may open from shares that were on their way.
+	last := c.chain.RoundAt(halt.From.Add(min(200*time.Millisecond, c.chain.Period()/2)))
 	for _, rd := range c.readsIn(halt) {
 		for _, round := range c.rounds(rd) {
 			c.expectOf(halts, round <= last, rd, "round %d fell due after the members had stopped", round)

@@ -108,7 +108,7 @@ const (
 	KeepsUp Duty = "keeps up"
 	// Steady: from From until To, rounds are not far apart, though they may be overdue.
 	Steady Duty = "steady"
-	// Halted: no round that is due after From is seen until To.
+	// Halted: no round whose head start begins after From is seen until To.
 	Halted Duty = "halted"
 	// Resumes: a new round is seen between From and To.
 	Resumes Duty = "resumes"

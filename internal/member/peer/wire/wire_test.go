@@ -39,6 +39,7 @@ var samples = []Message{
 	&QuorumPiece{1, 2, 3, Piece{4, 5, 6, []byte{7}, []byte{8}}}, &HasBundle{1, 2, 3},
 	&MakersPiece{1, Piece{2, 3, 4, []byte{5}, []byte{6}}}, &RelayedPiece{1, Piece{2, 3, 4, []byte{5}, []byte{6}}},
 	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false, stance}, []byte{4}},
+	&EarlyShare{1, [32]byte{2}, [96]byte{3}}, &HeldParts{1, true, 2, []byte{3}}, &MaskPart{1, 2, []byte{3}, []byte{4}},
 }
 
 var stance = version.Stance{Oldest: 7, Newest: 8, Limit: 9, Switch: version.Switch{Protocol: 10, From: 11}}
