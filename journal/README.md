@@ -49,6 +49,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Four failures that looked like slow cryptography](message-cost.md)
 - [A cheaper vote, and bundles that fill no link](cheaper-votes.md)
 - [Opening a round only where somebody is waiting](quiet-members.md) (version 2)
+- [A head start for every share](head-start.md)
 - [Cheaper arithmetic for opening, dealing and checking](cheaper-arithmetic.md) (version 2)
 - [What a member costs, and what keeps a round's path clear](a-members-cost.md)
 - [Keeping other work away from the due time](off-peak.md) (version 2)

@@ -40,6 +40,8 @@ We weighed deleting every exception, and calling those rows broken. But the chec
 | the guide, on growth | A chain of 120 can grow to 319 members. | Beyond 243 that takes `--force`. | Those who may collude [would make an old quorum](bugs/DR5-growth.md). |
 | the runbook | A block needs one member with links to 80 others. | Each of those must also be able to call 40. | [BL1](bugs/BL1-one-link-left.md) is open, and the old words were never true. |
 | the guide, on relays | A relay fetches any old round that a listed mirror has. | With no majority, a distant one may take several tries. | It [follows hashes back](bugs/RC2-relay-has-no-past.md), which retired keys cannot forge. |
+| P23 | No round that falls due in a halt is published. | One that falls due in its first 200 ms may be. | Its [early shares](head-start.md) have left, and 42 members can open it. |
+| the page on security, on clocks | Colluders need 22 fast clocks to learn a value early. | Three give them up to 200 ms. P5 and P8 stand. | That is the price of [the head start](head-start.md). |
 | the guide, on locks | A lock reaches about seven minutes. | It reaches a little over six. | That is the lookahead, and the old figure was wrong. |
 
 P56, P64, P67, P79, P91 and P95 also say less than they did, though the product has not changed. Each [contradicted another promise or the specification](contradictions.md), and lost.

@@ -125,7 +125,8 @@ groups:
           summary: "The seat of {{ $labels.instance }} has keys that it does not hold"
 
       - alert: TallyglassClockWrong
-        expr: abs(tallyglass_clock_error_seconds) > 0.25
+        # Three fast clocks let colluders learn a value early, so the limit ahead is a quarter of the head start.
+        expr: abs(tallyglass_clock_error_seconds) > 0.25 or tallyglass_clock_error_seconds > 0.05
         for: 5m
         labels: {severity: ticket}
         annotations:

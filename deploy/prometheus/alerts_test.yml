@@ -194,7 +194,9 @@ tests:
     interval: 1m
     input_series:
       - {series: 'tallyglass_clock_error_seconds{instance="bad"}', values: -0.5x20}
-      - {series: 'tallyglass_clock_error_seconds{instance="near"}', values: 0.2x20}
+      - {series: 'tallyglass_clock_error_seconds{instance="near"}', values: -0.2x20}
+      - {series: 'tallyglass_clock_error_seconds{instance="fast"}', values: 0.06x20}
+      - {series: 'tallyglass_clock_error_seconds{instance="nearly-fast"}', values: 0.04x20}
       - {series: 'tallyglass_voting{instance="bad"}', values: 0x20}
       - {series: 'tallyglass_voting{instance="rejoining"}', values: 1x12 0x7}
       - {series: 'up{job="tallyglass-member", instance="bad"}', values: 0x20}
@@ -204,6 +206,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - {exp_labels: {instance: bad, severity: ticket}, exp_annotations: {summary: The clock of bad is off by 500ms}}
+          - {exp_labels: {instance: fast, severity: ticket}, exp_annotations: {summary: The clock of fast is off by 60ms}}
       - alertname: TallyglassNotVoting
         eval_time: 16m
         exp_alerts:

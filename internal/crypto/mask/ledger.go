@@ -58,7 +58,10 @@ func (l *Ledger) Add(dealer int, data, proof []byte) (news bool) {
 
 // Entry returns what [Ledger.Add] needs, to learn what this ledger holds of a dealer.
 func (l *Ledger) Entry(dealer int) (data, proof []byte) {
-	return l.entries[dealer].bytes, l.entries[dealer].proof
+	if e := l.entries[dealer]; e.part != nil {
+		return e.bytes, e.proof
+	}
+	return nil, nil
 }
 
 // A summary has a byte for each dealer: one of these, or else a byte of its part's digest.

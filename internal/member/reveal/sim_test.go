@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/crypto/mask"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -127,6 +128,8 @@ type sim struct {
 	maxDelay time.Duration
 	// lastArrival, if set, makes each link keep its messages in order, as a real one does.
 	lastArrival map[[2]int]time.Time
+	// distance, if set, is added to each message's delay.
+	distance func(from, to int) time.Duration
 	// tamper may change or drop (nil) what a colluder sends.
 	tamper func(to int, m wire.Message) wire.Message
 	// drop, if set, sees every message, and may lose it.
@@ -141,6 +144,7 @@ type member struct {
 	unread     []func() // what has come while it was paused
 	colludes   bool
 	hasReaders bool
+	maskKey    *mask.Key
 	heardOf    map[int]uint64 // by member: the newest round of which an opener got its share
 	skew       time.Duration
 	openedAt   []time.Time // by round − 1: its disk, with zeros for the rounds that it skipped
@@ -214,7 +218,12 @@ func (m *member) step() {
 		m.machine.NoteReader()
 	}
 	m.machine.Sealed(m.sealed)
+	m.machine.maskKey = m.maskKey
 	opened, wake := m.machine.Advance(m.now.Add(m.skew))
+	if check := m.machine.earlyCheck(m.now.Add(m.skew)); check != nil {
+		m.machine.takeVerdict(check(func() time.Time { return m.now.Add(m.skew) }))
+		wake = m.now.Add(m.skew)
+	}
 	for len(opened) > 0 && len(m.openedAt)+len(opened) < int(m.machine.Next())-1 {
 		m.openedAt = append(m.openedAt, time.Time{})
 	}
@@ -269,6 +278,9 @@ func (m *member) Send(message wire.Message, to ...int) {
 
 func (m *member) transit(to int) time.Duration {
 	d := m.upTo(m.maxDelay)
+	if m.distance != nil {
+		d += m.distance(m.id, to)
+	}
 	if m.lastArrival != nil {
 		link := [2]int{m.id, to}
 		d = max(d, m.lastArrival[link].Sub(m.now)+1)

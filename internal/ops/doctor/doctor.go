@@ -66,7 +66,7 @@ func (f *findings) clock(offsets []time.Duration, slack time.Duration) {
 	switch off := ahead.Abs() - slack; {
 	case off > time.Second:
 		f.add("clock", Fail, "%s; set it, and run NTP", text)
-	case off > 250*time.Millisecond:
+	case off > 250*time.Millisecond || ahead-slack > 50*time.Millisecond: // fast clocks give the head start away
 		f.add("clock", Warn, "%s; see that NTP is running", text)
 	case slack > 0:
 		f.add("clock", OK, "within about %v of %d others", slack, len(offsets))

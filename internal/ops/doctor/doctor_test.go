@@ -27,6 +27,8 @@ func TestAClockIsJudgedByTheMedianOfOthers(t *testing.T) {
 		{nil, 0, Warn, "nobody answered"},
 		{[]time.Duration{-time.Hour, time.Hour, 20 * ms}, 0, OK, "-20 ms"},
 		{[]time.Duration{-300 * ms}, 0, Warn, "+300 ms"},
+		{[]time.Duration{-60 * ms}, 0, Warn, "+60 ms"},
+		{[]time.Duration{200 * ms}, 0, OK, "-200 ms"},
 		{[]time.Duration{1100 * ms, 0, 1200 * ms}, 0, Fail, "-1100 ms"},
 		{[]time.Duration{-1100 * ms}, 1500 * ms, OK, "within about 1.5s"},
 		{[]time.Duration{-3000 * ms}, 1500 * ms, Fail, "+3000 ms"},
