@@ -45,13 +45,13 @@ type Masked struct {
 }
 
 // Check returns the senders of wrong early shares, and the masked opening if a quorum of the others remain.
-// It gives up the search for liars once late reports true.
-func (k *Key) Check(base, r curve.G1, claims []Claim, late func() bool) (masked *Masked, liars []int) {
+// It calls pause between its steps, since a search for many liars is long.
+func (k *Key) Check(base, r curve.G1, claims []Claim, pause func()) (masked *Masked, liars []int) {
 	var right []pvss.Share
 	var search func(claims []Claim, wrong bool) (sound bool)
 	search = func(claims []Claim, wrong bool) bool {
+		pause()
 		switch {
-		case len(claims) == 0 || late():
 		case !wrong && k.balanced(base, r, claims):
 			for _, c := range claims {
 				right = append(right, c.Share)

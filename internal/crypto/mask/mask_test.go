@@ -77,7 +77,7 @@ func (w *world) early(base func(*Key) curve.G1, dealers ...int) (key *Key, claim
 
 func (w *world) base(k *Key) curve.G1 { return k.Base(1, w.r) }
 
-func never() bool { return false }
+func never() {}
 
 // spoiled returns a dealer's part, signed, with something added to one member's value.
 func (w *world) spoiled(dealer, member int, by int64) []byte {
@@ -130,12 +130,6 @@ func TestLiarsAreFoundAndNobodyElseIs(t *testing.T) {
 		}
 		if masked != nil && !pvss.Opens(masked.Open(masked.Pick(w.plain)), w.v) {
 			t.Errorf("with %d liars, and points of small order, the round does not open", count)
-		}
-		for checks := range 6 {
-			_, liars := key.Check(w.base(key), w.r, claims, func() bool { checks--; return checks < 0 })
-			if slices.ContainsFunc(liars, func(i int) bool { return !slices.Contains(order[:count], i) }) {
-				t.Errorf("a search that was cut short blames %v, of whom only %v lied", liars, order[:count])
-			}
 		}
 	}
 }

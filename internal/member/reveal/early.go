@@ -36,7 +36,7 @@ type verdict struct {
 	liars  []int
 }
 
-// earlyTimes returns when early shares leave, when they are checked, and when all work on them stops.
+// earlyTimes returns when early shares leave, when they are checked, and when work on them must make way for the round.
 func (m *Machine) earlyTimes() (leave, check, stop time.Time) {
 	due, ahead := m.committee.Due(m.next), HeadStart(m.committee.Params)
 	return due.Add(-ahead), due.Add(-ahead / 2), due.Add(-ahead / 8)
@@ -84,8 +84,8 @@ func (m *Machine) receiveEarly(from int, message *wire.EarlyShare) {
 }
 
 // earlyCheck returns the work of checking the oldest unopened round's early shares, once, or else nil.
-// That may run on any goroutine, and its verdict is for takeVerdict.
-func (m *Machine) earlyCheck(now time.Time) func(now func() time.Time) verdict {
+// That may run on any goroutine, and calls pause between its steps. Its verdict is for takeVerdict.
+func (m *Machine) earlyCheck(now time.Time) func(pause func()) verdict {
 	round, key, p := m.next, m.maskKey, m.shares[m.next]
 	_, check, stop := m.earlyTimes()
 	e, j := m.round(round)
@@ -104,17 +104,17 @@ func (m *Machine) earlyCheck(now time.Time) func(now func() time.Time) verdict {
 		return nil
 	}
 	p.checking = true
-	return func(now func() time.Time) verdict {
-		late := func() bool { return !now().Before(stop) }
+	return func(pause func()) verdict {
 		var claims []mask.Claim
 		for _, s := range shares {
+			pause()
 			encrypted, err := e.Encrypted(j, s.Member)
-			if err != nil || late() {
+			if err != nil {
 				return verdict{}
 			}
 			claims = append(claims, mask.Claim{Share: s, Encrypted: encrypted})
 		}
-		masked, liars := key.Check(key.Base(round, e.R(j)), e.R(j), claims, late)
+		masked, liars := key.Check(key.Base(round, e.R(j)), e.R(j), claims, pause)
 		return verdict{round, masked, liars}
 	}
 }

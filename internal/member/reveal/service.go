@@ -225,6 +225,7 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 			_ = s.messages.Drain(ticket, receive) // receive never fails
 		case v := <-verdicts:
 			m.takeVerdict(v)
+			verdicts = nil
 		case e := <-p.result:
 			if e != nil && s.Chain.CommitteeAt(p.number).Number == seat.Number {
 				m.Add(e)
@@ -245,8 +246,8 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 		opened, wake := s.advance(m, &noted)
 		s.publish(ctx, m, opened)
 		now := s.Now()
-		if check := m.earlyCheck(now); check != nil {
-			verdicts = s.startCheck(g, check)
+		if verdicts == nil {
+			verdicts = s.startCheck(ctx, g, m)
 		}
 		// Nobody speaks unasked before a round is due. But it may only seem so early, to an old disk and a slow clock.
 		if !s.corroborated && s.overdue() < 0 && asking.Ready(now, maxSleep/2) {
@@ -260,11 +261,21 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 	}
 }
 
-// startCheck checks early shares on a goroutine of its own, so that no plain share waits for that.
-func (s *Service) startCheck(g *errgroup.Group, check func(now func() time.Time) verdict) chan verdict {
+// startCheck checks early shares on a goroutine of its own, or returns nil if there are none to check. A check that is
+// not over in time stands still around the due time, and then goes on: a liar who was never found could lie for ever.
+func (s *Service) startCheck(ctx context.Context, g *errgroup.Group, m *Machine) chan verdict {
+	check := m.earlyCheck(s.Now())
+	if check == nil {
+		return nil
+	}
+	_, _, stop := m.earlyTimes()
 	result := make(chan verdict, 1)
 	g.Go(func() error {
-		v := check(s.Now)
+		v := check(func() {
+			if now := s.Now(); !now.Before(stop) {
+				delay.Sleep(ctx, offpeak.Delay(s.Chain.Params, now))
+			}
+		})
 		if v.masked != nil {
 			s.Notes.MasksReady(v.round)
 		}

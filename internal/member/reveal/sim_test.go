@@ -221,7 +221,7 @@ func (m *member) step() {
 	m.machine.maskKey = m.maskKey
 	opened, wake := m.machine.Advance(m.now.Add(m.skew))
 	if check := m.machine.earlyCheck(m.now.Add(m.skew)); check != nil {
-		m.machine.takeVerdict(check(func() time.Time { return m.now.Add(m.skew) }))
+		m.machine.takeVerdict(check(func() {}))
 		wake = m.now.Add(m.skew)
 	}
 	for len(opened) > 0 && len(m.openedAt)+len(opened) < int(m.machine.Next())-1 {
