@@ -227,6 +227,8 @@ var plantedClaims = []plant{
 	}, []Promise{OnTime}},
 	{"a mirror that gives nothing", func(s story) { s.claim(history.KeepsUp, "c", 2, 9) }, []Promise{OnTime}},
 	{"a round in a halt", func(s story) { s.claim(history.Halted, "", 7, 20) }, []Promise{Halts}},
+	{"a round whose head start had begun before a halt", func(s story) { s.claim(history.Halted, "", 7.801, 20) }, nil},
+	{"a round whose head start had not", func(s story) { s.claim(history.Halted, "", 7.799, 20) }, []Promise{Halts}},
 	{"no history in a halt", func(s story) {
 		s.answer("a", history.Round, 2, 10, 503, nil)
 		s.claim(history.Readable, "a", 9, 20)

@@ -83,25 +83,22 @@ func (s *Service) Key(committee uint64) *mask.Key {
 	return key
 }
 
-// Run returns when ctx ends. It does nothing around a due time, so that no share waits behind a part.
+// Run returns when ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var doubting delay.Pacer
-	for wait := time.Duration(0); !s.Off && delay.Sleep(ctx, wait); {
-		if !delay.Sleep(ctx, offpeak.Delay(s.Chain.Params, s.Now())) {
-			return
-		}
+	for wait := time.Duration(0); !s.Off && delay.Sleep(ctx, wait) && s.awaitOffPeak(ctx); {
 		// A member that is behind has better things to do, and a halt needs no key.
 		onTime := s.Now().Sub(s.Chain.Due(s.Next())) < s.Chain.Period()+offpeak.Beat
 		if onTime {
 			s.followCommittees()
 		}
-		s.takeMessages()
+		s.takeMessages(ctx)
 		doubts, busy := doubting.Ready(s.Now(), doubtEvery), false
 		for seat, g := range s.gossips {
 			if doubts {
 				g.doubt()
 			}
-			if onTime && g.step(slowly) {
+			if onTime && s.awaitOffPeak(ctx) && g.step(slowly) {
 				busy = true
 			}
 			s.keys.Store(seat.Number, g.usableKey())
@@ -111,6 +108,14 @@ func (s *Service) Run(ctx context.Context) {
 			wait = busyStep
 		}
 	}
+}
+
+// awaitOffPeak keeps parts and their checks out of the shares' way. It reports whether ctx has lasted.
+func (s *Service) awaitOffPeak(ctx context.Context) bool {
+	if wait := offpeak.Delay(s.Chain.Params, s.Now()); wait > 0 {
+		delay.Sleep(ctx, wait)
+	}
+	return ctx.Err() == nil
 }
 
 func slowly(work func()) {
@@ -142,8 +147,8 @@ func (s *Service) followCommittees() {
 }
 
 // takeMessages handles those that have come since the last step.
-func (s *Service) takeMessages() {
-	for range len(s.messages.C) {
+func (s *Service) takeMessages(ctx context.Context) {
+	for left := len(s.messages.C); left > 0 && s.awaitOffPeak(ctx); left-- {
 		_ = s.messages.Handle(<-s.messages.C, s.receive) // which never fails
 	}
 	// Afterwards, so that what was said on an old link does not count. Whoever is on a new one is asked again.
