@@ -2,7 +2,6 @@ package parts
 
 import (
 	"context"
-	"crypto/ed25519"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -55,15 +54,11 @@ func New(cfg Config) *Service {
 
 // Committee returns a committee as package mask knows it.
 func Committee(c *spec.Committee) *mask.Committee {
-	chain, id := c.Chain().Hash(), c.ID()
-	m := &mask.Committee{
+	chain, id, scheme := c.Chain().Hash(), c.ID(), c.Scheme()
+	return &mask.Committee{
 		ID: curve.Hash("mask-committee", chain[:], id[:]), Quorum: c.Quorum(),
-		Certificate: c.SigningKeys().Members, EKHat: c.Scheme().Committee.EKHat(),
+		Dealers: scheme.Dealers, Certificate: c.SigningKeys().Members, EKHat: scheme.Committee.EKHat(),
 	}
-	for _, member := range c.Members {
-		m.Dealers = append(m.Dealers, ed25519.PublicKey(member.DealingKey))
-	}
-	return m
 }
 
 // Deliver queues a peer's message, or drops it if that peer is over budget.
