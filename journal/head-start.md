@@ -75,7 +75,7 @@ An earlier attempt let a member turn off its own early shares, and called that p
 
 | option | verdict |
 | --- | --- |
-| Such a member holds its plain share back until others' have come. | It slows the old path, and three colluders can send those others. |
+| Such a member holds its plain share back until others' have come. | It slows the old path, and must give up waiting by that same clock. |
 | One member's switch stops all. | One colluder could then deny the gain for good. |
 | **Early shares leave only while q linked members take part.** | Chosen. f + 1 switches stop all, which is the fewest that colluders cannot muster. |
 
@@ -105,5 +105,5 @@ The weakened schemes, with no ID in the base and with a threshold of f, are beat
 
 - A lost early share sits in the same TCP stream as the plain share that follows, and may delay it. That is only argued, and the runs above had no loss.
 - With f members down, the head start needs every other one. A member that has just started takes some seconds to join in.
-- Each colluder can deny the gain for a second or two, twice in a committee, and for one round in 2,000. Together they can take about 2% of rounds back to the old lag, which is enough to move a p99.
+- Each colluder can deny the gain for a second or two, twice in a committee, and for one round in 2,000. Their lies together can take up to 2% of rounds back to the old lag, which is enough to move a p99.
 - In the raw form of blocks, an active member mixes every member's shares once an epoch, so the epoch's first round may miss its head start.
