@@ -42,11 +42,14 @@ that host's part there with --host. Then give all their records to "bench report
 			if !cmd.Flags().Changed("tls") {
 				c.TLS = c.Load.Shipped
 			}
-			if !cmd.Flags().Changed("busy") && c.Relays == 0 && len(c.Cores) == 0 {
+			if !cmd.Flags().Changed("busy") && c.Relays+len(c.Cores)+len(layout.Members) == 0 {
 				c.Load.Busy = c.Mirrors / 8
 			}
 			if c.Dir == "" && (c.Host != "" || len(layout.Members) > 0) {
 				return errors.New("--hosts and --host need a --dir")
+			}
+			if len(layout.Members) == 0 && c.Sites+len(c.Spells)+len(c.Turns) > 0 {
+				return errors.New("--sites, --spells and --turns need --hosts")
 			}
 			if c.Host != "" {
 				return bench.RunHost(cmd.Context(), c)
@@ -86,7 +89,7 @@ that host's part there with --host. Then give all their records to "bench report
 	f.IntVar(&c.Upstreams, "upstreams", 0, "give each mirror fewer upstreams than the 2f + 1 that the guide asks for")
 	f.BoolVar(&c.WatchMembers, "watch-members", false, "keep a reader waiting at every member, and time those too")
 	addLoadFlags(f, &c.Load, 0, 0)
-	f.Lookup("busy").Usage += " (default: one mirror in eight, unless --relays or --cores is given)"
+	f.Lookup("busy").Usage += " (default: one mirror in eight, unless --relays, --cores or --hosts is given)"
 	f.IntSliceVar(&c.Cores, "cores", nil, "pin the members, the mirrors and the load to so many cores each, such as 10,12,10")
 	f.BoolVar(&c.Flood, "flood", false, "aim the reads and waiters straight at the members")
 	f.IntVar(&c.DrawFlood, "draw-flood", 0, "keep every block full, and send the mirrors bad claims and look-ups on so many connections")
@@ -94,6 +97,9 @@ that host's part there with --host. Then give all their records to "bench report
 	f.StringSliceVar(&layout.Members, "hosts", nil, "lay the members out over these hosts, and start nothing")
 	f.StringSliceVar(&layout.Attackers, "attacker-hosts", nil, "and the attackers over these (default the same)")
 	f.StringSliceVar(&layout.Mirrors, "mirror-hosts", nil, "and the mirrors over these (default the same)")
+	f.IntVar(&c.Sites, "sites", 0, "those lists go round so many sites, and each mirror chooses members of its own")
+	f.StringSliceVar(&c.Spells, "spells", nil, "on those hosts, play these in turn under the load, in place of --rounds: "+bench.SpellForm)
+	f.StringSliceVar(&c.Turns, "turns", nil, "the variants that --bin plays round by round, from round 0 on; each is reported apart")
 	f.IntVar(&c.BasePort, "base-port", devnet.DefaultBasePort, "the first port of such a layout; a process takes five")
 	f.StringVar(&c.Host, "host", "", "start and measure this host's part of the layout in --dir")
 	addLeases(cmd, &c)
@@ -114,8 +120,8 @@ func benchReportCommand() *cobra.Command {
 				return err
 			}
 			err = printResult(cmd, merged, asJSON)
-			if merged.Failures(false) != nil {
-				return errBroken
+			if failures := merged.Failures(false); failures != nil {
+				return fmt.Errorf("%w: %s", errBroken, strings.Join(failures, ", "))
 			}
 			return err
 		},

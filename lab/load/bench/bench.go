@@ -55,6 +55,11 @@ type Config struct {
 	// Cores, if given, are how many the members, the mirrors and the load each get
 	// to themselves, as if they had machines of their own.
 	Cores []int
+
+	// These are for a run on several hosts.
+	Sites  int      // that the hosts are listed round; a mirror's first upstreams are of its own
+	Spells []string // to play in turn under the load, each in the [SpellForm]; they decide the window
+	Turns  []string // the variants that a build plays round by round, from round 0 on and over again
 }
 
 const (
@@ -78,6 +83,10 @@ type bench struct {
 	sightings   []sighting
 	steps       []*step
 	servers     []*server // with their notes
+
+	spells   []spell
+	struck   map[uint64][]string // this host's servers that were dead or frozen in each round
+	readings map[uint64]reading
 
 	lives sync.Mutex // held to stop, start or meter mirrors
 	spent Mirrors    // by those that were stopped
@@ -149,6 +158,9 @@ func open(c Config) (*bench, error) {
 
 func (b *bench) prepare() error {
 	b.dropUpstreams()
+	if len(b.Hosts) > 0 {
+		return b.prepareHost()
+	}
 	if err := b.arrangeServers(); err != nil {
 		return err
 	}
@@ -229,7 +241,7 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 		readers.Go(func() { result.Pulse, result.LoadPulse = b.takePulses(ctx) })
 	}
 	readers.Go(func() { nodeErr = b.watchInNode(reading) })
-	readers.Go(func() { faultErr = b.playFaults(reading) })
+	readers.Go(func() { faultErr = errors.Join(b.playFaults(reading), b.playSpells(reading)) })
 	if b.DrawFlood > 0 {
 		readers.Go(func() { result.DrawFlood = b.floodDraws(ctx, end) })
 	}

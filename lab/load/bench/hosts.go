@@ -1,9 +1,12 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/lab/chaos/rig"
 	"tallyglass.example/tallyglass/lab/check/history"
+	"tallyglass.example/tallyglass/lab/load"
 )
 
 // A Layout names the hosts of a run. Each kind of process is dealt out to its hosts in turn.
@@ -21,6 +25,14 @@ type Layout struct{ Members, Attackers, Mirrors []string }
 
 // planFile holds the [Config] of a run on several hosts, so that all of them measure the same thing.
 const planFile = "plan.json"
+
+type plan struct {
+	Config
+	Load load.Config // of all hosts together
+}
+
+// portsEach is how many ports the devnet gives a process.
+const portsEach = 5
 
 // A record is what one host saw. Its Result has the meters alone, since deliveries are judged together.
 type record struct {
@@ -33,6 +45,11 @@ type record struct {
 	Clients     []string
 	History     *history.History
 	Servers     []*server
+
+	Load     []byte // as [load.Result.Save] writes it
+	Spells   []spell
+	Turns    []string
+	Readings map[uint64]reading
 }
 
 // hosts returns the host of each member, and then of each mirror.
@@ -58,8 +75,8 @@ func LayOut(c Config, l Layout) error {
 	if len(l.Members) == 0 {
 		return errors.New("--attacker-hosts and --mirror-hosts need --hosts")
 	}
-	if c.loaded() || c.DrawFlood > 0 || len(c.Cores)+c.Relays+c.TypeScriptClients > 0 || c.TLS {
-		return errors.New(`a run on several hosts has no load, flood, relays, TLS, Node or --cores; run "tallylab load" or "flood" beside it`)
+	if err := l.check(c); err != nil {
+		return err
 	}
 	c.Hosts = l.hosts(c)
 	b, err := open(c)
@@ -69,47 +86,150 @@ func LayOut(c Config, l Layout) error {
 	defer b.net.Close()
 	fmt.Fprintf(c.Progress, "Copy %s to each host, and run there with --dir and --host. The window is from %s to %s.\n",
 		c.Dir, b.chain.Due(b.first).Format(time.RFC3339), b.chain.Due(b.last).Format(time.RFC3339))
-	return rig.WriteJSON(filepath.Join(c.Dir, planFile), c)
+	return rig.WriteJSON(filepath.Join(c.Dir, planFile), plan{c, c.Load})
+}
+
+func (l Layout) check(c Config) error {
+	sites := max(1, c.Sites)
+	switch {
+	case c.Flood || c.Crowd != nil || c.Relays+c.TypeScriptClients+len(c.Faults) > 0:
+		return errors.New("a run on several hosts has no --flood, --leases, --relays or --ts-clients, and --spells in place of --faults")
+	case c.Sites < 0 || len(l.Members)%sites+len(l.Mirrors)%sites+c.Mirrors%sites > 0:
+		return errors.New("each of the --sites needs as many hosts, and as many mirrors, as the others")
+	case (c.loaded() || len(c.Cores) > 0) && (c.Mirrors == 0 || len(l.Mirrors) == 0 || c.Mirrors%len(l.Mirrors) > 0):
+		return errors.New("a load or --cores needs --mirror-hosts, with as many --mirrors on each as on the others")
+	case len(c.Spells) > 0 && (c.Load.Waiters == 0 || c.Down > 0 || c.Attack != "" || c.WatchMembers || c.Clients == 0):
+		return errors.New("--spells needs --waiters and --clients, and cannot go with --down, --attack or --watch-members")
+	}
+	return nil
 }
 
 // RunHost starts and measures one host's part of a layout, and writes its record into the folder.
-// Of here, only Dir, Host, Lab and Progress count.
+// Of here, only Dir, Host, Lab, LoadArgv and Progress count.
 func RunHost(ctx context.Context, here Config) error {
-	var c Config
-	if err := rig.ReadJSON(filepath.Join(here.Dir, planFile), &c); err != nil {
+	var p plan
+	if err := rig.ReadJSON(filepath.Join(here.Dir, planFile), &p); err != nil {
 		return fmt.Errorf("%w; make a layout with --hosts, and copy it here", err)
 	}
+	c := p.Config
 	c.Dir, c.Host, c.Lab, c.Progress = here.Dir, here.Host, here.Lab, here.Progress
+	c.Load, c.LoadArgv = p.Load, here.LoadArgv
 	c.Binary = filepath.Join(c.Dir, "bin", "tallyglass")
 	b, err := open(c)
 	if err != nil {
 		return err
 	}
 	defer b.net.Close()
-	b.keepLocal()
 	result, err := b.run(ctx)
 	// The other hosts need these members until their own grace is over, even if measuring failed here.
 	delay.Sleep(ctx, time.Until(b.chain.Due(b.last).Add(2*grace)))
 	if err != nil {
 		return err
 	}
+	var saved bytes.Buffer
+	if result.Load != nil {
+		if err := result.Load.Save(&saved); err != nil {
+			return err
+		}
+	}
+	for _, s := range b.servers {
+		s.Struck = map[uint64]bool{}
+		for round, names := range b.struck {
+			if slices.Contains(names, s.Name) {
+				s.Struck[round] = true
+			}
+		}
+	}
+	result.Load = nil // the saved form has all of it
 	running := b.local(b.net.Members[:c.Members-c.Down])
 	return rig.WriteJSON(filepath.Join(c.Dir, "record-"+c.Host+".json"), record{
 		Host: c.Host, Hosts: slices.Compact(slices.Sorted(slices.Values(c.Hosts))), First: b.first, Last: b.last,
 		Result: result, Running: len(running), Up: names(b.up), Watched: names(b.watched), Clients: b.clients,
-		History: b.history, Servers: b.servers,
+		History: b.history, Servers: b.servers, Load: saved.Bytes(), Spells: b.spells, Turns: c.Turns, Readings: b.readings,
 	})
 }
 
+// prepareHost is [bench.prepare] for a layout. All hosts work out the same window, and then each keeps its own part.
+func (b *bench) prepareHost() (err error) {
+	b.listNearFirst()
+	hosts := len(slices.Compact(slices.Sorted(slices.Values(b.Hosts[b.Members:]))))
+	if hosts > 0 {
+		l := &b.Load
+		l.Rate, l.Waiters, l.Streams, l.Connections = l.Rate/hosts, l.Waiters/hosts, l.Streams/hosts, l.Connections/hosts
+		l.URLs, l.Cores = urls(b.net.Mirrors[:b.Mirrors/max(1, b.Sites)]), 2 // the lead must not depend on a host's cores
+	}
+	b.chooseWindow()
+	if len(b.Spells) > 0 {
+		if b.spells, b.last, err = planSpells(b.Spells, b.first, 2*b.roundsIn(recovery)); err != nil {
+			return err
+		}
+		b.Rounds, b.struck, b.readings = b.last-b.first+1, map[uint64][]string{}, map[uint64]reading{}
+	}
+	if err := b.corrupt(); err != nil {
+		return err
+	}
+	b.keepLocal()
+	if len(b.mirrors) == 0 {
+		b.Load, b.Cores, b.DrawFlood = load.Config{}, nil, 0
+	}
+	if err := b.arrangeServers(); err != nil {
+		return err
+	}
+	b.aimLoad()
+	return nil
+}
+
+// listNearFirst has each mirror choose members of its own site, and other ones than the site's other mirrors do.
+func (b *bench) listNearFirst() {
+	for m, p := range b.net.Mirrors {
+		if b.Sites < 2 {
+			return
+		}
+		var list []string
+		const chosen = 3
+		for k := range min(chosen, b.Members/b.Sites) {
+			place := (m/b.Sites*chosen + k) % (b.Members / b.Sites)
+			list = append(list, b.net.Members[m%b.Sites+b.Sites*place].ReservedURL())
+		}
+		for k := range b.Members {
+			if url := b.net.Members[(m*b.Members/b.Mirrors+k)%b.Members].ReservedURL(); !slices.Contains(list, url) {
+				list = append(list, url)
+			}
+		}
+		p.Follow(list[0], list[:b.Upstreams])
+	}
+}
+
+// aimLoad gives this host's readers the mirrors of its site, and its own by loopback. With lists of one, they have only those.
+func (b *bench) aimLoad() {
+	if len(b.mirrors) == 0 {
+		return
+	}
+	first, sites := slices.Index(b.net.Mirrors, b.mirrors[0]), max(1, b.Sites)
+	b.Load.URLs = nil
+	for m, p := range b.net.Mirrors {
+		address, _ := url.Parse(p.URL) // the devnet made it
+		if b.TLS {
+			address.Scheme = "https"
+		}
+		if slices.Contains(b.mirrors, p) {
+			address.Host = net.JoinHostPort("127.0.0.1", address.Port())
+		} else if b.Load.List == 1 || m%sites != first%sites {
+			continue
+		}
+		b.Load.URLs = append(b.Load.URLs, address.String())
+	}
+}
+
 // keepLocal leaves other hosts' processes to them. It also watches each mirror's first
-// upstream. Those have a reader anyway, so one more changes nothing in how they work.
+// upstream. Those have a reader anyway, so one more changes nothing in how they work. A spell may strike them.
 func (b *bench) keepLocal() {
 	b.up, b.mirrors = b.local(b.up), b.local(b.mirrors)
 	b.watched = slices.DeleteFunc(slices.Clone(b.up), func(member *devnet.Process) bool {
 		follows := func(mirror *devnet.Process) bool {
 			return mirror.Argv[slices.Index(mirror.Argv, "--upstream")+1] == member.ReservedURL()
 		}
-		return !b.WatchMembers && !slices.ContainsFunc(b.net.Mirrors, follows)
+		return !b.WatchMembers && (b.spells != nil || !slices.ContainsFunc(b.net.Mirrors, follows))
 	})
 }
 

@@ -39,7 +39,7 @@ func (b *bench) groups() (members, servers, load cores) {
 // enough, and otherwise share them, as mirrors behind relays always do.
 func (b *bench) pin() error {
 	front, most := b.front(), len(ownCores())
-	if len(b.Cores) != 3 || slices.Min(b.Cores) < 1 || b.Cores[0]+b.Cores[1]+b.Cores[2] > most {
+	if len(b.Cores) != 3 || b.Cores[0] < min(1, len(b.up)) || min(b.Cores[1], b.Cores[2]) < 1 || b.Cores[0]+b.Cores[1]+b.Cores[2] > most {
 		return fmt.Errorf("--cores takes three numbers that add up to %d or less", most)
 	}
 	_, servers, load := b.groups()

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -22,7 +23,7 @@ const silentRounds = 5
 func (b *bench) silenceMembers(s *step) {
 	var victims []*devnet.Process
 	s.victims, s.struck = nil, silentRounds
-	s.aim = func(ctx context.Context) { victims = b.chosenFirst(ctx)[:max(0, spec.Faults(b.Members)-b.Down)] }
+	s.aim = func(ctx context.Context) { victims = b.chosenFirst(ctx, b.up)[:max(0, spec.Faults(b.Members)-b.Down)] }
 	s.strike = func(context.Context) error { return signal(victims, syscall.SIGSTOP) }
 	s.mend = func() error { return errors.Join(kill(victims), b.start(victims)) }
 }
@@ -42,21 +43,26 @@ func kill(processes []*devnet.Process) error {
 	return err
 }
 
-// chosenFirst returns the members, with those first that some mirror has chosen as its upstreams.
-func (b *bench) chosenFirst(ctx context.Context) []*devnet.Process {
+// chosenFirst returns some members, with those first that some mirror has chosen as its upstreams.
+func (b *bench) chosenFirst(ctx context.Context, members []*devnet.Process) []*devnet.Process {
 	ctx, cancel := context.WithTimeout(ctx, min(time.Second, b.chain.Period()/3))
 	defer cancel()
-	var metrics strings.Builder
-	for _, p := range b.mirrors {
-		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, p.MetricsURL, nil) // the devnet made the URL
-		if response, err := http.DefaultClient.Do(request); err == nil {
-			io.Copy(&metrics, response.Body)
-			response.Body.Close()
-		}
+	pages := make([][]byte, len(b.net.Mirrors))
+	var asking sync.WaitGroup
+	for i, p := range b.net.Mirrors {
+		asking.Go(func() {
+			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, p.MetricsURL, nil) // the devnet made the URL
+			if response, err := http.DefaultClient.Do(request); err == nil {
+				pages[i], _ = io.ReadAll(response.Body)
+				response.Body.Close()
+			}
+		})
 	}
+	asking.Wait()
+	metrics := string(slices.Concat(pages...))
 	var chosen, others []*devnet.Process
-	for _, p := range b.up {
-		if strings.Contains(metrics.String(), `tallyglass_upstream_chosen{upstream="`+p.ReservedURL()+`"}`) {
+	for _, p := range members {
+		if strings.Contains(metrics, `tallyglass_upstream_chosen{upstream="`+p.ReservedURL()+`"}`) {
 			chosen = append(chosen, p)
 		} else {
 			others = append(others, p)

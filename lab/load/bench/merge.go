@@ -15,12 +15,14 @@ import (
 	"tallyglass.example/tallyglass/lab/chaos/rig"
 	"tallyglass.example/tallyglass/lab/check"
 	"tallyglass.example/tallyglass/lab/check/history"
+	"tallyglass.example/tallyglass/lab/load"
 )
 
 // Merged is the result of a run on several hosts. Its lag at members is that of the members with readers.
 type Merged struct {
 	*Result
 	Hosts []HostResult `json:"hosts"`
+	Turns []Turn       `json:"turns,omitempty"`
 }
 
 // A HostResult is one host's part of a run.
@@ -40,8 +42,12 @@ func Merge(paths []string) (*Merged, error) {
 	if err != nil {
 		return nil, err
 	}
-	whole := record{First: records[0].First, Last: records[0].Last, History: history.New(chain)}
+	whole := record{First: records[0].First, Last: records[0].Last, History: history.New(chain),
+		Spells: records[0].Spells, Turns: records[0].Turns}
 	merged := &Merged{Result: addMeters(records)}
+	if merged.Load, err = addLoads(records); err != nil {
+		return nil, err
+	}
 	for _, r := range records {
 		whole.Up, whole.Watched = append(whole.Up, r.Up...), append(whole.Watched, r.Watched...)
 		whole.Clients, whole.Servers = append(whole.Clients, r.Clients...), append(whole.Servers, r.Servers...)
@@ -55,8 +61,29 @@ func Merge(paths []string) (*Merged, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(whole.Spells) > 0 {
+		merged.Turns, whole.Servers = turnsOf(records, whole, merged.Result), nil // a table of all rounds would mix them
+	}
 	whole.addDeliveries(chain, merged.Result, report)
 	return merged, nil
+}
+
+// addLoads gives each host's result its own load, and returns their sum, or nil if there was none.
+func addLoads(records []record) (sum *load.Result, err error) {
+	var all []io.Reader
+	for _, r := range records {
+		if len(r.Load) == 0 {
+			continue
+		}
+		if r.Result.Load, err = load.Merge(bytes.NewReader(r.Load)); err != nil {
+			return nil, fmt.Errorf("the load of %s: %w", r.Host, err)
+		}
+		all = append(all, bytes.NewReader(r.Load))
+	}
+	if all == nil {
+		return nil, nil
+	}
+	return load.Merge(all...)
 }
 
 // readRecords refuses anything but one whole run, since the host that is left out may be the slow one.
@@ -100,6 +127,7 @@ func (r record) addDeliveries(chain *spec.Chain, result *Result, report *check.R
 func addMeters(records []record) *Result {
 	sum := *records[0].Result
 	sum.Cores, sum.MachineBusy, sum.MachineStolen, sum.TCP = 0, 0, 0, TCP{}
+	sum.DrawFlood, sum.Limit = nil, "" // these are each host's own
 	sum.Cost, sum.Buffer, sum.MirrorsUsed = Cost{}, Buffer{Low: math.Inf(1), Blocks: math.MaxInt}, new(Mirrors)
 	members := 0
 	for _, r := range records {
@@ -148,4 +176,12 @@ func (m *Merged) Print(w io.Writer) {
 			lag(h.MemberLag), lag(h.ClientLag))
 	}
 	table.Flush()
+	for _, h := range m.Hosts {
+		if h.DrawFlood != nil {
+			fmt.Fprintf(w, "flood at %s: %v\n", h.Host, h.DrawFlood)
+		}
+	}
+	if m.Turns != nil {
+		printTurns(w, m.Turns)
+	}
 }

@@ -51,17 +51,23 @@ func (b *bench) readMeters(ctx context.Context) (m meters, err error) {
 	if err != nil {
 		return m, err
 	}
-	if self, err := proc.Self(); err == nil {
-		if snmp, _ := self.Snmp(); snmp.OutSegs != nil && snmp.RetransSegs != nil {
-			m.segments, m.resent = *snmp.OutSegs, *snmp.RetransSegs
-		}
-	}
+	m.segments, m.resent = tcpSegments()
 	stat, err := proc.Stat()
 	cpu := stat.CPUTotal
 	m.busy = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
 	m.stolen = cpu.Steal
 	m.total = m.busy + cpu.Idle + cpu.Iowait
 	return m, err
+}
+
+// tcpSegments returns how many the machine has sent, and how many again.
+func tcpSegments() (sent, resent float64) {
+	if self, err := procfs.Self(); err == nil {
+		if snmp, _ := self.Snmp(); snmp.OutSegs != nil && snmp.RetransSegs != nil {
+			return *snmp.OutSegs, *snmp.RetransSegs
+		}
+	}
+	return 0, 0
 }
 
 func readMeter(ctx context.Context, p *devnet.Process) (meter, error) {

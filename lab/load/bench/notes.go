@@ -29,6 +29,7 @@ type server struct {
 	Host       string
 	Cores      int // that the servers of its host may use
 	Notes      map[uint64]note
+	Struck     map[uint64]bool // the rounds in which a spell had it dead or frozen, and for which it does not count
 }
 
 type note struct {
@@ -80,7 +81,7 @@ func (b *bench) collectNotes(ctx context.Context) (finish func(context.Context))
 	meanwhile.Go(func() {
 		for round := b.first + 1; round <= b.last; round++ {
 			struck := slices.ContainsFunc(b.steps, func(s *step) bool { return s.first == round })
-			needed := struck || (round-b.first)%(phases.Kept/2) == 0
+			needed := struck || b.spellAt(round).First == round || (round-b.first)%(phases.Kept/2) == 0
 			if needed && delay.Sleep(ctx, time.Until(b.chain.Due(round))-b.chain.Period()/2) {
 				fetch(ctx)
 			}

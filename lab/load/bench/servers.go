@@ -37,11 +37,7 @@ type Mirrors struct {
 func (b *bench) arrangeServers() error {
 	var secure []string
 	if b.TLS {
-		pem, err := rig.Certificate()
-		if err != nil {
-			return err
-		}
-		if err := os.WriteFile(b.certificate(), pem, 0o600); err != nil {
+		if err := b.writeCertificate(); err != nil {
 			return err
 		}
 		os.Setenv("SSL_CERT_FILE", b.certificate()) // so that real clients and relays need no transport but their own
@@ -74,6 +70,18 @@ func (b *bench) arrangeServers() error {
 // threads returns how many cores a mirror that shares them may use at once.
 func (b *bench) threads(mirror int) int {
 	return max(2, int(math.Ceil(b.Load.Share(mirror)*float64(runtime.NumCPU())*3/4)))
+}
+
+// writeCertificate makes one for all hosts, unless this is a host's part of a layout that has it already.
+func (b *bench) writeCertificate() error {
+	if b.Host != "" {
+		return nil
+	}
+	pem, err := rig.Certificate(b.Hosts[min(b.Members, len(b.Hosts)):]...)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(b.certificate(), pem, 0o600)
 }
 
 func (b *bench) certificate() string { return filepath.Join(b.net.Dir, "certificate.pem") }

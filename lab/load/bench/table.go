@@ -132,7 +132,9 @@ func (w window) table(name string) Table {
 	for _, round := range w.rounds {
 		var ways []way
 		for _, s := range w.servers {
-			if _, noted := s.Notes[round]; !noted {
+			if s.Struck[round] {
+				continue
+			} else if _, noted := s.Notes[round]; !noted {
 				t.Unnoted++
 			}
 			if s.Kind == front {
@@ -181,7 +183,7 @@ func (w window) addServers(t *Table) {
 		w.addPhase(t, name+": "+p.String(), func(round uint64) (load.Times, bool) {
 			var lags []Millis
 			for _, s := range w.servers {
-				if n := s.Notes[round]; counts(s, n) {
+				if n := s.Notes[round]; counts(s, n) && !s.Struck[round] {
 					lags = append(lags, n.lag(p))
 				}
 			}

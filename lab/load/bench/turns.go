@@ -1,0 +1,128 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/prometheus/procfs"
+
+	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/lab/load"
+)
+
+// A reading is what a host had used half a period before a round, and how many of its members had run since the last.
+type reading struct {
+	Members          int
+	CPU              float64 // seconds, of those members
+	Segments, Resent float64 // of the whole host's TCP
+}
+
+func (b *bench) meterRound(round uint64, struck []*devnet.Process) {
+	var r reading
+	for _, p := range without(b.up, struck) {
+		if proc, err := procfs.NewProc(p.PID); err == nil {
+			stat, _ := proc.Stat() // a member that has died shows as lacking rounds
+			r.Members, r.CPU = r.Members+1, r.CPU+stat.CPUTime()
+		}
+	}
+	r.Segments, r.Resent = tcpSegments()
+	b.readings[round] = r
+}
+
+// A Turn is the rounds of one spell in which a build that takes turns by round played one variant.
+type Turn struct {
+	Spell   string `json:"spell"`
+	Variant string `json:"variant,omitempty"`
+	// Struck and Active count the servers that were dead or frozen, and the other members that wanted every share,
+	// in the median round.
+	Struck int `json:"struck"`
+	Active int `json:"active"`
+
+	Lag    load.Times   `json:"lag_ms"`           // of the load's waiters
+	ByHost []load.Times `json:"lag_by_host_ms"`   // that has a load, in the order of the records
+	Rounds []uint64     `json:"rounds"`           // that were measured
+	P99s   []Millis     `json:"lag_p99_by_round"` // in their order
+
+	// These are for each member and round, on hosts that have no mirror. Segments include bare acknowledgements.
+	CPU      float64 `json:"cpu_ms_per_round"`
+	Segments float64 `json:"segments_per_round"`
+	Resent   float64 `json:"resent_per_round"`
+
+	Table Table `json:"where_the_time_went"`
+}
+
+// turnsOf splits each spell by variant. The result must hold the load of all hosts.
+func turnsOf(records []record, whole record, result *Result) (turns []Turn) {
+	variants := whole.Turns
+	if len(variants) == 0 {
+		variants = []string{""}
+	}
+	for _, s := range whole.Spells {
+		for k, variant := range variants {
+			t := Turn{Spell: s.Name, Variant: variant, Rounds: slices.DeleteFunc(slices.Clone(s.Measured), func(round uint64) bool {
+				return variants[round%uint64(len(variants))] != variant
+			})}
+			if k == slices.Index(variants, variant) && len(t.Rounds) > 0 {
+				t.addNotes(whole.Servers, result)
+				t.addHosts(records)
+				turns = append(turns, t)
+			}
+		}
+	}
+	return turns
+}
+
+func (t *Turn) name() string { return strings.TrimSuffix(t.Spell+", "+t.Variant, ", ") }
+
+func (t *Turn) addNotes(servers []*server, result *Result) {
+	var struck, active []int
+	for i, round := range t.Rounds {
+		struck, active = append(struck, 0), append(active, 0)
+		for _, s := range servers {
+			if s.Struck[round] {
+				struck[i]++
+			} else if s.Notes[round].Active {
+				active[i]++
+			}
+		}
+		t.P99s = append(t.P99s, result.Load.LagIn([]uint64{round}).P99)
+	}
+	t.Struck, t.Active, t.Lag = percentile(struck, 50), percentile(active, 50), result.Load.LagIn(t.Rounds)
+	t.Table = window{rounds: t.Rounds, servers: servers, loads: result.loads()}.table(t.name())
+	t.Table.Took, t.Table.SlowRead, t.Table.Read = t.Lag.P99, 0, 0 // those of the worst round would pass for all rounds'
+}
+
+func (t *Turn) addHosts(records []record) {
+	var sum reading
+	for _, r := range records {
+		if r.Result.Load != nil {
+			t.ByHost = append(t.ByHost, r.Result.Load.LagIn(t.Rounds))
+			continue
+		}
+		for _, round := range t.Rounds {
+			if before, after := r.Readings[round], r.Readings[round+1]; before.Members == after.Members {
+				sum.Members, sum.CPU = sum.Members+after.Members, sum.CPU+after.CPU-before.CPU
+				sum.Segments, sum.Resent = sum.Segments+after.Segments-before.Segments, sum.Resent+after.Resent-before.Resent
+			}
+		}
+	}
+	if each := float64(sum.Members); each > 0 && !(spell{Name: t.Spell}).has(freeze) { // frozen members have no meter
+		t.CPU, t.Segments, t.Resent = 1000*sum.CPU/each, sum.Segments/each, sum.Resent/each
+	}
+}
+
+func printTurns(w io.Writer, turns []Turn) {
+	for _, t := range turns {
+		t.Table.print(w, false)
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nspell\trounds\tstruck\tactive\tlag: p50\tp99\tp99.9\tmax\ta member's round: CPU\tsegments\tsent again")
+	for _, t := range turns {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%v\t%v\t%v\t%v\t%.1f ms\t%.0f\t%.2f\n", t.name(), len(t.Rounds), t.Struck, t.Active,
+			t.Lag.P50, t.Lag.P99, t.Lag.P999, t.Lag.Max, t.CPU, t.Segments, t.Resent)
+	}
+	table.Flush()
+}
