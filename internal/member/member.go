@@ -195,6 +195,7 @@ func (m *member) connect(listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
+	m.reveal.FarPeers = m.mesh.FarPeers
 	return m.updateLinks(m.store.Head())
 }
 

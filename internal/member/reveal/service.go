@@ -38,6 +38,8 @@ type Config struct {
 	Store  *store.Store
 	Net    wire.Network // of peers, whose numbers the service takes and gives throughout
 	Now    func() time.Time
+	// FarPeers, if set, counts the linked peers that are at other sites.
+	FarPeers func() int
 	// Seed picks which peers are asked first.
 	Seed uint64
 	// OnWrongShare is told of a peer that sent a wrong share or opening.
@@ -224,6 +226,9 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 				m.Missing()
 				p.ready = e
 			}
+		}
+		if s.FarPeers != nil {
+			m.NoteFarPeers(s.FarPeers())
 		}
 		if c := s.Chain.Newest(); c != newest {
 			newest = c

@@ -52,6 +52,7 @@ type host struct {
 
 	clockLag time.Duration
 	seatless bool
+	farPeers func() int
 }
 
 // newCluster gives each member the blocks up to a height.
@@ -97,7 +98,7 @@ func (h *host) start() {
 	service := New(Config{
 		Chain: h.Chain, Roster: roster.New(own), Store: h.store,
 		Net: h, Now: func() time.Time { return time.Now().Add(-h.clockLag) },
-		OnWrongShare: func(int) {}, OnShareHeardOf: func(int, uint64) {},
+		OnWrongShare: func(int) {}, OnShareHeardOf: func(int, uint64) {}, FarPeers: h.farPeers,
 	})
 	h.set(service)
 	var running sync.WaitGroup

@@ -22,6 +22,9 @@ const (
 	// and one that has heard nothing for idleTimeout is closed. That finds a peer whose process hangs.
 	keepalive   = 15 * time.Second
 	idleTimeout = 3 * keepalive
+
+	// farTrip is about a thousand kilometres there and back, and far more than a busy network within one site takes.
+	farTrip = 15 * time.Millisecond
 )
 
 // ackTimeout is how long a peer's machine may acknowledge nothing before the link is closed. A new link is then
@@ -44,6 +47,7 @@ type link struct {
 	ended  chan struct{} // closed once it has left its peer's slot
 	wake   chan struct{}
 	since  time.Time
+	far    bool // its round trip is at least farTrip
 	second bool // it was dialled by the end that leaves the first try to the other
 	paced  pacedState
 	// unfinished is the bytes of the messages that are being read, or have yet to be delivered.
@@ -65,6 +69,7 @@ func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, peer *peer, lane Lane)
 		conn: conn, raw: conn.NetConn().(*meteredConn), lane: lane, ended: make(chan struct{}),
 		peer: peer, close: cancel, wake: make(chan struct{}, 1), since: time.Now(),
 	}
+	l.far = leastTrip(l.raw.Conn) >= farTrip
 	l.second = peer.Dials && peer.Accepts && peer.waits() == l.raw.dialled
 	defer close(l.ended)
 	tune(l.raw.Conn, m.uplink.turnSize, lane.ackTimeout())

@@ -163,25 +163,34 @@ func (m *Mesh) SendPaced(class Class, to int, message []byte) {
 }
 
 // Peers returns the peers to which both lanes are up.
-func (m *Mesh) Peers() []int {
+func (m *Mesh) Peers() []int { return slices.Clone(m.count().linked) }
+
+// FarPeers counts those of the [Mesh.Peers] that are at another site, to judge by the round trip.
+func (m *Mesh) FarPeers() int { return m.count().far }
+
+func (m *Mesh) count() *census {
 	changes, table, c := m.linkChanges.Load(), m.table.Load(), m.census.Load()
 	if c == nil || c.changes != changes || c.table != table {
-		c = &census{changes, table, make([]int, 0, len(table.peers))}
+		c = &census{changes: changes, table: table, linked: make([]int, 0, len(table.peers))}
 		for _, p := range table.peers {
-			if p.links[Fast].Load() != nil && p.links[Bulk].Load() != nil {
+			if l := p.links[Fast].Load(); l != nil && p.links[Bulk].Load() != nil {
 				c.linked = append(c.linked, p.number)
+				if l.far {
+					c.far++
+				}
 			}
 		}
 		m.census.Store(c)
 	}
-	return slices.Clone(c.linked)
+	return c
 }
 
-// A census is the last answer of [Mesh.Peers], which is asked for far more often than it changes.
+// A census is the last count of the links, which is asked for far more often than it changes.
 type census struct {
 	changes uint64
 	table   *table
 	linked  []int
+	far     int
 }
 
 // LinkedAt returns when a peer's fast lane came up, or zero if it is down.

@@ -40,6 +40,19 @@ func limitBuffers(conn net.Conn, size int) {
 	}
 }
 
+// leastTrip returns a connection's shortest round trip so far, or zero if that is not known.
+// The kernel times it, so a process that waits for a core does not seem far away.
+func leastTrip(conn net.Conn) (trip time.Duration) {
+	if socket := socketOf(conn); socket != nil {
+		_ = socket.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				trip = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond // Rtt is 0 until there is a sample
+			}
+		})
+	}
+	return trip
+}
+
 // socketOf returns nil for a connection that is no socket.
 func socketOf(conn net.Conn) syscall.RawConn {
 	holder, ok := conn.(syscall.Conn)
