@@ -14,6 +14,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/ops/devnet"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // silentRounds is for how long members are silent before they restart.
@@ -50,13 +51,7 @@ func (b *bench) chosenFirst(ctx context.Context, members []*devnet.Process) []*d
 	pages := make([][]byte, len(b.net.Mirrors))
 	var asking sync.WaitGroup
 	for i, p := range b.net.Mirrors {
-		asking.Go(func() {
-			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, p.MetricsURL, nil) // the devnet made the URL
-			if response, err := http.DefaultClient.Do(request); err == nil {
-				pages[i], _ = io.ReadAll(response.Body)
-				response.Body.Close()
-			}
-		})
+		asking.Go(func() { pages[i] = metricsPage(ctx, p) })
 	}
 	asking.Wait()
 	metrics := string(slices.Concat(pages...))
@@ -70,4 +65,21 @@ func (b *bench) chosenFirst(ctx context.Context, members []*devnet.Process) []*d
 	}
 	fmt.Fprintf(b.Progress, "the mirrors have chosen %d members, which are struck first\n", len(chosen))
 	return slices.Concat(chosen, others)
+}
+
+// metricsPage returns nil for a server that is down. It asks until ctx ends, since a server takes few questions at once.
+func metricsPage(ctx context.Context, p *devnet.Process) []byte {
+	for {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, p.MetricsURL, nil) // the devnet made the URL
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return nil
+		}
+		page, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		if err == nil && response.StatusCode == http.StatusOK {
+			return page
+		}
+		delay.Sleep(ctx, 10*time.Millisecond)
+	}
 }

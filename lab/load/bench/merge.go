@@ -62,6 +62,9 @@ func Merge(paths []string) (*Merged, error) {
 		return nil, err
 	}
 	if len(whole.Spells) > 0 {
+		if err := checkStruck(chain, whole); err != nil {
+			return nil, err
+		}
 		merged.Turns, whole.Servers = turnsOf(records, whole, merged.Result), nil // a table of all rounds would mix them
 	}
 	whole.addDeliveries(chain, merged.Result, report)

@@ -147,7 +147,7 @@ func (b *bench) playSpells(ctx context.Context) (err error) {
 			err, frozen = signal(frozen, syscall.SIGCONT), nil
 		}
 		var freezing []*devnet.Process
-		if s.has(freeze) && slices.Contains(s.Measured, round) {
+		if s.has(freeze) && slices.Contains(s.Measured, round) && len(b.up) > 0 {
 			freezing = b.local(b.chosenFirst(ctx, b.byLot())[:spec.Faults(b.Members)])
 			frozen, thawAt = freezing, round+frozenRounds
 		}

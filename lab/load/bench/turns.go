@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/lab/load"
 )
 
@@ -52,6 +53,19 @@ type Turn struct {
 	Resent   float64 `json:"resent_per_round"`
 
 	Table Table `json:"where_the_time_went"`
+}
+
+// checkStruck refuses a run in which the hosts did not agree on whom to strike, since it was milder or harsher than its name.
+func checkStruck(chain *spec.Chain, whole record) error {
+	for _, s := range whole.Spells {
+		for _, round := range s.Measured {
+			struck := slices.DeleteFunc(slices.Clone(whole.Servers), func(s *server) bool { return s.Kind != member || !s.Struck[round] })
+			if f := spec.Faults(chain.Size()); (s.has(dead) || s.has(freeze)) && len(struck) != f {
+				return fmt.Errorf("in round %d of the spell %s, the hosts struck %d members, and not %d", round, s.Name, len(struck), f)
+			}
+		}
+	}
+	return nil
 }
 
 // turnsOf splits each spell by variant. The result must hold the load of all hosts.
