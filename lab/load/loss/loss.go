@@ -7,6 +7,7 @@ import "time"
 
 // Config says which packets are lost.
 type Config struct {
+	Host  string  // this machine's name or address; only the interface that has it loses anything
 	Share float64 // of all packets, from 0 to 1
 	// Burst is how long each loss lasts. If it is zero, packets are lost singly. Otherwise a machine is cut off from
 	// all others, both ways, for half of the Share of the time. Machines whose clocks agree agree on when.

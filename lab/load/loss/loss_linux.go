@@ -18,29 +18,34 @@ func Start(c Config) (stop func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("losing packets needs root: %w", err)
 	}
-	defer program.Close() // its links keep it
-	interfaces, err := net.Interfaces()
+	defer program.Close() // its link keeps it
+	device, err := interfaceOf(c.Host)
 	if err != nil {
 		return nil, err
 	}
-	var links []link.Link
-	stop = func() {
-		for _, l := range links {
-			l.Close()
+	attached, err := link.AttachTCX(link.TCXOptions{Interface: device.Index, Program: program, Attach: ebpf.AttachTCXIngress})
+	if err != nil {
+		return nil, fmt.Errorf("losing packets at %s: %w", device.Name, err)
+	}
+	return func() { attached.Close() }, nil
+}
+
+func interfaceOf(host string) (*net.Interface, error) {
+	own, err := net.ResolveIPAddr("ip4", host)
+	if err != nil {
+		return nil, err
+	}
+	devices, err := net.Interfaces()
+	if err != nil {
+		return nil, err
+	}
+	for _, device := range devices {
+		addresses, _ := device.Addrs() // one that has just gone has none
+		if slices.ContainsFunc(addresses, func(a net.Addr) bool { return a.(*net.IPNet).IP.Equal(own.IP) }) {
+			return &device, nil
 		}
 	}
-	for _, i := range interfaces {
-		if i.Flags&net.FlagLoopback != 0 {
-			continue
-		}
-		l, err := link.AttachTCX(link.TCXOptions{Interface: i.Index, Program: program, Attach: ebpf.AttachTCXIngress})
-		if err != nil {
-			stop()
-			return nil, fmt.Errorf("losing packets at %s: %w", i.Name, err)
-		}
-		links = append(links, l)
-	}
-	return stop, nil
+	return nil, fmt.Errorf("no interface of this machine has the address %s, which is that of %s", own, host)
 }
 
 // The program copies a packet's IPv4 header and its ports to the stack. These are their places there.
