@@ -57,6 +57,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Where the time goes](where-the-time-goes.md): the servers' own notes, and the table of the brief's load
 - [Probing one machine](probing-one-machine.md): what sets the lag, and the return after a crash
 - [Lag in five regions](five-regions.md): distance, and what five changes gained
+- [The head start on real machines](opening-at-the-speed-of-light.md): what it gains in five regions, and why far members stay active
 
 ## Serving
 - [How history lies on disk](storage-layout.md) (both versions)
