@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -85,6 +86,7 @@ type bench struct {
 	servers     []*server // with their notes
 
 	spells   []spell
+	device   *net.Interface
 	struck   map[uint64][]string // this host's servers that were dead or frozen in each round
 	readings map[uint64]reading
 

@@ -120,6 +120,11 @@ func RunHost(ctx context.Context, here Config) error {
 		return err
 	}
 	defer b.net.Close()
+	if b.spells != nil {
+		if b.device, err = interfaceOf(c.Host); err != nil {
+			return err
+		}
+	}
 	result, err := b.run(ctx)
 	// The other hosts need these members until their own grace is over, even if measuring failed here.
 	delay.Sleep(ctx, time.Until(b.chain.Due(b.last).Add(2*grace)))
@@ -242,4 +247,23 @@ func names(processes []*devnet.Process) (list []string) {
 		list = append(list, p.Name)
 	}
 	return list
+}
+
+// interfaceOf returns the network device by which the other hosts reach this one.
+func interfaceOf(host string) (*net.Interface, error) {
+	own, err := net.ResolveIPAddr("ip4", host)
+	if err != nil {
+		return nil, err
+	}
+	devices, err := net.Interfaces()
+	if err != nil {
+		return nil, err
+	}
+	for _, device := range devices {
+		addresses, _ := device.Addrs() // one that has just gone has none
+		if slices.ContainsFunc(addresses, func(a net.Addr) bool { return a.(*net.IPNet).IP.Equal(own.IP) }) {
+			return &device, nil
+		}
+	}
+	return nil, fmt.Errorf("no interface of this machine has the address %s, which is that of %s", own, host)
 }

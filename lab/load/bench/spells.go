@@ -176,7 +176,7 @@ func without(all, some []*devnet.Process) []*devnet.Process {
 }
 
 func (b *bench) losePackets(s spell) (stop func(), err error) {
-	c := loss.Config{Host: b.Host, Share: lostShare, FirstPort: b.BasePort, LastPort: b.BasePort + portsEach*len(b.net.All()) - 1}
+	c := loss.Config{Device: b.device, Share: lostShare, FirstPort: b.BasePort, LastPort: b.BasePort + portsEach*len(b.net.All()) - 1}
 	if s.has(lossInBurst) {
 		c.Burst = burstLength
 	} else if !s.has(lossSingly) {

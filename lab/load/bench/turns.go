@@ -16,9 +16,10 @@ import (
 
 // A reading is what a host had used half a period before a round, and how many of its members had run since the last.
 type reading struct {
-	Members          int
-	CPU              float64 // seconds, of those members
-	Segments, Resent float64 // of the whole host's TCP
+	Members int
+	CPU     float64 // seconds, of those members
+	Packets float64 // that the host has sent to others
+	Resent  float64 // segments of its TCP
 }
 
 func (b *bench) meterRound(round uint64, struck []*devnet.Process) {
@@ -29,7 +30,11 @@ func (b *bench) meterRound(round uint64, struck []*devnet.Process) {
 			r.Members, r.CPU = r.Members+1, r.CPU+stat.CPUTime()
 		}
 	}
-	r.Segments, r.Resent = tcpSegments()
+	if self, err := procfs.Self(); err == nil {
+		devices, _ := self.NetDev()
+		r.Packets = float64(devices[b.device.Name].TxPackets)
+	}
+	_, r.Resent = tcpSegments()
 	b.readings[round] = r
 }
 
@@ -47,10 +52,10 @@ type Turn struct {
 	Rounds []uint64     `json:"rounds"`           // that were measured
 	P99s   []Millis     `json:"lag_p99_by_round"` // in their order
 
-	// These are for each member and round, on hosts that have no mirror. Segments include bare acknowledgements.
-	CPU      float64 `json:"cpu_ms_per_round"`
-	Segments float64 `json:"segments_per_round"`
-	Resent   float64 `json:"resent_per_round"`
+	// These are for each member and round, on hosts that have no mirror. Packets include bare acknowledgements.
+	CPU     float64 `json:"cpu_ms_per_round"`
+	Packets float64 `json:"packets_per_round"`
+	Resent  float64 `json:"resent_per_round"`
 
 	Table Table `json:"where_the_time_went"`
 }
@@ -119,12 +124,12 @@ func (t *Turn) addHosts(records []record) {
 		for _, round := range t.Rounds {
 			if before, after := r.Readings[round], r.Readings[round+1]; before.Members == after.Members {
 				sum.Members, sum.CPU = sum.Members+after.Members, sum.CPU+after.CPU-before.CPU
-				sum.Segments, sum.Resent = sum.Segments+after.Segments-before.Segments, sum.Resent+after.Resent-before.Resent
+				sum.Packets, sum.Resent = sum.Packets+after.Packets-before.Packets, sum.Resent+after.Resent-before.Resent
 			}
 		}
 	}
 	if each := float64(sum.Members); each > 0 && !(spell{Name: t.Spell}).has(freeze) { // frozen members have no meter
-		t.CPU, t.Segments, t.Resent = 1000*sum.CPU/each, sum.Segments/each, sum.Resent/each
+		t.CPU, t.Packets, t.Resent = 1000*sum.CPU/each, sum.Packets/each, sum.Resent/each
 	}
 }
 
@@ -133,10 +138,10 @@ func printTurns(w io.Writer, turns []Turn) {
 		t.Table.print(w, false)
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nspell\trounds\tstruck\tactive\tlag: p50\tp99\tp99.9\tmax\ta member's round: CPU\tsegments\tsent again")
+	fmt.Fprintln(table, "\nspell\trounds\tstruck\tactive\tlag: p50\tp99\tp99.9\tmax\ta member's round: CPU\tpackets\tsent again")
 	for _, t := range turns {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%v\t%v\t%v\t%v\t%.1f ms\t%.0f\t%.2f\n", t.name(), len(t.Rounds), t.Struck, t.Active,
-			t.Lag.P50, t.Lag.P99, t.Lag.P999, t.Lag.Max, t.CPU, t.Segments, t.Resent)
+			t.Lag.P50, t.Lag.P99, t.Lag.P999, t.Lag.Max, t.CPU, t.Packets, t.Resent)
 	}
 	table.Flush()
 }

@@ -3,7 +3,6 @@ package loss
 import (
 	"encoding/binary"
 	"fmt"
-	"net"
 	"slices"
 
 	"github.com/cilium/ebpf"
@@ -19,33 +18,11 @@ func Start(c Config) (stop func(), err error) {
 		return nil, fmt.Errorf("losing packets needs root: %w", err)
 	}
 	defer program.Close() // its link keeps it
-	device, err := interfaceOf(c.Host)
+	attached, err := link.AttachTCX(link.TCXOptions{Interface: c.Device.Index, Program: program, Attach: ebpf.AttachTCXIngress})
 	if err != nil {
-		return nil, err
-	}
-	attached, err := link.AttachTCX(link.TCXOptions{Interface: device.Index, Program: program, Attach: ebpf.AttachTCXIngress})
-	if err != nil {
-		return nil, fmt.Errorf("losing packets at %s: %w", device.Name, err)
+		return nil, fmt.Errorf("losing packets at %s: %w", c.Device.Name, err)
 	}
 	return func() { attached.Close() }, nil
-}
-
-func interfaceOf(host string) (*net.Interface, error) {
-	own, err := net.ResolveIPAddr("ip4", host)
-	if err != nil {
-		return nil, err
-	}
-	devices, err := net.Interfaces()
-	if err != nil {
-		return nil, err
-	}
-	for _, device := range devices {
-		addresses, _ := device.Addrs() // one that has just gone has none
-		if slices.ContainsFunc(addresses, func(a net.Addr) bool { return a.(*net.IPNet).IP.Equal(own.IP) }) {
-			return &device, nil
-		}
-	}
-	return nil, fmt.Errorf("no interface of this machine has the address %s, which is that of %s", own, host)
 }
 
 // The program copies a packet's IPv4 header and its ports to the stack. These are their places there.
