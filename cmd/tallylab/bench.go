@@ -120,7 +120,7 @@ func benchReportCommand() *cobra.Command {
 				return err
 			}
 			err = printResult(cmd, merged, asJSON)
-			if failures := merged.Failures(false); failures != nil {
+			if failures := merged.Failures(); failures != nil {
 				return fmt.Errorf("%w: %s", errBroken, strings.Join(failures, ", "))
 			}
 			return err

@@ -24,7 +24,9 @@ const silentRounds = 5
 func (b *bench) silenceMembers(s *step) {
 	var victims []*devnet.Process
 	s.victims, s.struck = nil, silentRounds
-	s.aim = func(ctx context.Context) { victims = b.chosenFirst(ctx, b.up)[:max(0, spec.Faults(b.Members)-b.Down)] }
+	s.aim = func(ctx context.Context) {
+		victims = b.chosenFirst(ctx, b.up, min(time.Second, b.chain.Period()/3))[:max(0, spec.Faults(b.Members)-b.Down)]
+	}
 	s.strike = func(context.Context) error { return signal(victims, syscall.SIGSTOP) }
 	s.mend = func() error { return errors.Join(kill(victims), b.start(victims)) }
 }
@@ -45,8 +47,8 @@ func kill(processes []*devnet.Process) error {
 }
 
 // chosenFirst returns some members, with those first that some mirror has chosen as its upstreams.
-func (b *bench) chosenFirst(ctx context.Context, members []*devnet.Process) []*devnet.Process {
-	ctx, cancel := context.WithTimeout(ctx, min(time.Second, b.chain.Period()/3))
+func (b *bench) chosenFirst(ctx context.Context, members []*devnet.Process, within time.Duration) []*devnet.Process {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	pages := make([][]byte, len(b.net.Mirrors))
 	var asking sync.WaitGroup

@@ -23,6 +23,17 @@ type Merged struct {
 	*Result
 	Hosts []HostResult `json:"hosts"`
 	Turns []Turn       `json:"turns,omitempty"`
+	// Misplayed are the rounds of spells in which more or fewer than f members were struck. No turn has them.
+	Misplayed []uint64 `json:"misplayed,omitempty"`
+}
+
+// Failures lists why the run's figures do not count, or not all of them.
+func (m *Merged) Failures() []string {
+	failures := m.Result.Failures(false)
+	if m.Misplayed != nil {
+		failures = append(failures, fmt.Sprint("the hosts did not strike f members in the rounds ", m.Misplayed))
+	}
+	return failures
 }
 
 // A HostResult is one host's part of a run.
@@ -62,9 +73,7 @@ func Merge(paths []string) (*Merged, error) {
 		return nil, err
 	}
 	if len(whole.Spells) > 0 {
-		if err := checkStruck(chain, whole); err != nil {
-			return nil, err
-		}
+		merged.Misplayed = dropMisplayed(chain, whole)
 		merged.Turns, whole.Servers = turnsOf(records, whole, merged.Result), nil // a table of all rounds would mix them
 	}
 	whole.addDeliveries(chain, merged.Result, report)

@@ -139,6 +139,12 @@ func (b *bench) playSpells(ctx context.Context) (err error) {
 	defer func() { stopLoss() }()
 	for round := b.first; round <= b.last+1 && b.spells != nil; round++ {
 		due, s := b.chain.Due(round), b.spellAt(round)
+		var freezing []*devnet.Process
+		if s.has(freeze) && slices.Contains(s.Measured, round) && len(b.up) > 0 {
+			// A mirror answers few hosts at once, so they ask at different moments, and have time to ask again.
+			delay.Sleep(ctx, time.Until(due)-b.chain.Period()*3/4+rand.N(b.chain.Period()/10))
+			freezing = b.local(b.chosenFirst(ctx, b.byLot(), b.chain.Period()/2)[:spec.Faults(b.Members)])
+		}
 		if !delay.Sleep(ctx, time.Until(due)-b.chain.Period()/2) {
 			return nil
 		}
@@ -146,9 +152,7 @@ func (b *bench) playSpells(ctx context.Context) (err error) {
 		if round == thawAt {
 			err, frozen = signal(frozen, syscall.SIGCONT), nil
 		}
-		var freezing []*devnet.Process
-		if s.has(freeze) && slices.Contains(s.Measured, round) && len(b.up) > 0 {
-			freezing = b.local(b.chosenFirst(ctx, b.byLot())[:spec.Faults(b.Members)])
+		if freezing != nil {
 			frozen, thawAt = freezing, round+frozenRounds
 		}
 		delay.Sleep(ctx, time.Until(due)-min(strikeEarly, b.chain.Period()/5))

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/lab/load"
 )
 
@@ -66,5 +68,21 @@ func TestEveryHostOfALayoutPlansAlike(t *testing.T) {
 	}
 	if len(slices.Compact(plans)) != 1 {
 		t.Errorf("the hosts plan %q", plans)
+	}
+}
+
+func TestARoundWithTooManyOrTooFewStruckIsLeftOut(t *testing.T) {
+	chain := chaintest.New(1, 4, spec.Params{PeriodMS: 2000, StartMS: 1}).Chain
+	whole := record{
+		Spells: []spell{{Name: healthy, Measured: []uint64{1}}, {Name: freeze, Measured: []uint64{2, 3, 4}}},
+		Servers: []*server{
+			{Kind: member, Struck: map[uint64]bool{2: true, 3: true}},
+			{Kind: member, Struck: map[uint64]bool{3: true}},
+			{Kind: mirror, Struck: map[uint64]bool{2: true, 4: true}},
+		},
+	}
+	m := Merged{Result: new(Result), Misplayed: dropMisplayed(chain, whole)}
+	if got := fmt.Sprint(m.Misplayed, whole.Spells[0].Measured, whole.Spells[1].Measured, len(m.Failures())); got != "[3 4] [1] [2] 1" {
+		t.Errorf("misplayed, kept and failures: %s", got)
 	}
 }

@@ -60,17 +60,19 @@ type Turn struct {
 	Table Table `json:"where_the_time_went"`
 }
 
-// checkStruck refuses a run in which the hosts did not agree on whom to strike, since it was milder or harsher than its name.
-func checkStruck(chain *spec.Chain, whole record) error {
-	for _, s := range whole.Spells {
+// dropMisplayed takes out of the spells, and returns, the rounds in which the hosts did not agree on whom to strike.
+// Those were milder or harsher than their name.
+func dropMisplayed(chain *spec.Chain, whole record) (misplayed []uint64) {
+	for i, s := range whole.Spells {
 		for _, round := range s.Measured {
 			struck := slices.DeleteFunc(slices.Clone(whole.Servers), func(s *server) bool { return s.Kind != member || !s.Struck[round] })
-			if f := spec.Faults(chain.Size()); (s.has(dead) || s.has(freeze)) && len(struck) != f {
-				return fmt.Errorf("in round %d of the spell %s, the hosts struck %d members, and not %d", round, s.Name, len(struck), f)
+			if (s.has(dead) || s.has(freeze)) && len(struck) != spec.Faults(chain.Size()) {
+				misplayed = append(misplayed, round)
 			}
 		}
+		whole.Spells[i].Measured = slices.DeleteFunc(s.Measured, func(round uint64) bool { return slices.Contains(misplayed, round) })
 	}
-	return nil
+	return misplayed
 }
 
 // turnsOf splits each spell by variant. The result must hold the load of all hosts.
