@@ -52,6 +52,10 @@ type Turn struct {
 	Rounds []uint64     `json:"rounds"`           // that were measured
 	P99s   []Millis     `json:"lag_p99_by_round"` // in their order
 
+	// Calm is the lag without the rounds in which a mirror's virtual machine waited for its host. So much was left.
+	Calm      load.Times `json:"calm_lag_ms"`
+	CalmShare float64    `json:"calm_share"`
+
 	// These are for each member and round, on hosts that have no mirror. Packets include bare acknowledgements.
 	CPU     float64 `json:"cpu_ms_per_round"`
 	Packets float64 `json:"packets_per_round"`
@@ -118,9 +122,10 @@ func (t *Turn) addNotes(servers []*server, result *Result) {
 
 func (t *Turn) addHosts(records []record) {
 	var sum reading
+	var loads []*load.Result
 	for _, r := range records {
 		if r.Result.Load != nil {
-			t.ByHost = append(t.ByHost, r.Result.Load.LagIn(t.Rounds))
+			t.ByHost, loads = append(t.ByHost, r.Result.Load.LagIn(t.Rounds)), append(loads, r.Result.Load)
 			continue
 		}
 		for _, round := range t.Rounds {
@@ -130,6 +135,7 @@ func (t *Turn) addHosts(records []record) {
 			}
 		}
 	}
+	t.Calm, t.CalmShare = load.CalmLagIn(t.Rounds, loads)
 	if each := float64(sum.Members); each > 0 && !(spell{Name: t.Spell}).has(freeze) { // frozen members have no meter
 		t.CPU, t.Packets, t.Resent = 1000*sum.CPU/each, sum.Packets/each, sum.Resent/each
 	}
@@ -140,10 +146,11 @@ func printTurns(w io.Writer, turns []Turn) {
 		t.Table.print(w, false)
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nspell\trounds\tstruck\tactive\tlag: p50\tp99\tp99.9\tmax\ta member's round: CPU\tpackets\tsent again")
+	fmt.Fprintln(table, "\nspell\trounds\tstruck\tactive\tlag: p50\tp99\tp99.9\tmax\t"+
+		"calm\tthen: p50, p99, p99.9\ta member's round: CPU\tpackets\tsent again")
 	for _, t := range turns {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%v\t%v\t%v\t%v\t%.1f ms\t%.0f\t%.2f\n", t.name(), len(t.Rounds), t.Struck, t.Active,
-			t.Lag.P50, t.Lag.P99, t.Lag.P999, t.Lag.Max, t.CPU, t.Packets, t.Resent)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%v\t%v\t%v\t%v\t%.0f%%\t%v, %v, %v\t%.1f ms\t%.0f\t%.2f\n", t.name(), len(t.Rounds), t.Struck, t.Active,
+			t.Lag.P50, t.Lag.P99, t.Lag.P999, t.Lag.Max, 100*t.CalmShare, t.Calm.P50, t.Calm.P99, t.Calm.P999, t.CPU, t.Packets, t.Resent)
 	}
 	table.Flush()
 }
