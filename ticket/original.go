@@ -24,13 +24,6 @@ import (
 // ErrCopy reports an office whose folder is a copy, so that it only gives receipts. It wraps [ErrBusy].
 var ErrCopy = fmt.Errorf("%w: its folder is a copy", ErrBusy)
 
-// A place is where a folder is. A rename or a reboot keeps its inode and birth, and no copy of files does.
-type place struct {
-	inode uint64
-	born  int64  // in nanoseconds, or 0 if the system does not tell
-	mount string // the boot and the device, or empty
-}
-
 // A mark is a file that is named after the original's place. A name reaches even a copy that replaces no file.
 type mark struct {
 	Mount string `json:"mount"`    // within which the folder's lock proves that the last seller has ended
@@ -40,14 +33,14 @@ type mark struct {
 var markName = regexp.MustCompile(`^original-(\d+)-(\d+)$`)
 
 // marks returns the path of the folder's own mark, which may not be there yet, and those of other folders.
-func (f *folder) marks() (here place, own string, others []string, _ error) {
-	here, unknown := placeOf(f.dir)
+func (f *folder) marks() (here durable.Place, own string, others []string, _ error) {
+	here, unknown := durable.PlaceOf(f.dir)
 	names, err := f.namesIn(".")
-	own = filepath.Join(f.dir, fmt.Sprintf("original-%d-%d", here.inode, here.born))
+	own = filepath.Join(f.dir, fmt.Sprintf("original-%d-%d", here.Inode, here.Born))
 	for name := range names {
 		switch has := markName.FindStringSubmatch(name); {
 		case has == nil:
-		case has[1] == fmt.Sprint(here.inode) && (has[2] == fmt.Sprint(here.born) || has[2] == "0" || here.born == 0):
+		case has[1] == fmt.Sprint(here.Inode) && (has[2] == fmt.Sprint(here.Born) || has[2] == "0" || here.Born == 0):
 			own = filepath.Join(f.dir, name)
 		default:
 			others = append(others, filepath.Join(f.dir, name))
@@ -67,7 +60,7 @@ func (f *folder) occupy() (since int64, _ error) {
 	}
 	var saved mark
 	text, _ := os.ReadFile(own) // without it, the office only waits longer
-	if json.Unmarshal(text, &saved) == nil && saved.Mount == here.mount && here.mount != "" {
+	if json.Unmarshal(text, &saved) == nil && saved.Mount == here.Mount && here.Mount != "" {
 		return saved.Since, nil
 	}
 	since, err = f.writeMark(own, here)
@@ -77,11 +70,11 @@ func (f *folder) occupy() (since int64, _ error) {
 	return since, nil
 }
 
-func (f *folder) writeMark(path string, here place) (since int64, _ error) {
+func (f *folder) writeMark(path string, here durable.Place) (since int64, _ error) {
 	if ids, err := f.unretired(); err != nil || len(ids) > 0 {
 		since = time.Now().UnixMilli()
 	}
-	text, _ := json.Marshal(mark{here.mount, since})                        // which cannot fail
+	text, _ := json.Marshal(mark{here.Mount, since})                        // which cannot fail
 	return since, durable.ReplaceShared(path, bytes.NewReader(text), 0o644) // root may write it for an office
 }
 

@@ -19,6 +19,7 @@ import (
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
@@ -221,11 +222,11 @@ func TestATurnComesWellWithinTheWindow(t *testing.T) {
 
 func TestANewFolderWithTheOriginalsInodeIsACopy(t *testing.T) {
 	withStall(t, "cp -a live copy", func(s *stall) {
-		here := must(placeOf(s.path("copy")))
-		if here.born == 0 {
+		here := must(durable.PlaceOf(s.path("copy")))
+		if here.Born == 0 {
 			s.Skip("this file system tells no birth")
 		}
-		s.shell(fmt.Sprintf("mv copy/original* copy/original-%d-%d", here.inode, here.born-1))
+		s.shell(fmt.Sprintf("mv copy/original* copy/original-%d-%d", here.Inode, here.Born-1))
 		if s.open("copy").Copied() == nil {
 			s.Error("it is taken for the original")
 		}
