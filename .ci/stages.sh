@@ -146,6 +146,7 @@ jobs_sim() {
 	schedules TestResumes $((3 * cores + 20))
 	schedules TestThieves $((cores / 2 + 2))
 	schedules TestGuard $((cores + 8))
+	schedules TestGuests $((cores / 2))
 	for flaw in lab/sim/testdata/*.txtar; do
 		echo "untimed 700 simulate 60m ^TestFlawsAreFound\$/^$(basename "$flaw" .txtar)\$ 1-5000 -flaws"
 	done | sed -E -e '/\^thieves-/ s/^untimed/timed/' \

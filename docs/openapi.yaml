@@ -81,18 +81,12 @@ paths:
                 said that there is no newer round, to this mirror or to one above it. A mirror that follows
                 another adds it to the age of its own news, and stops believing in a halt once that is 5 s old.
               schema: {type: string, pattern: "^[0-9]+ms$"}
-            Tallyglass-Followed:
+            Tallyglass-Store:
               description: |
-                Comes with a mirror's answer to `held`, and with its refusal. It is the newest height that the mirror
-                has held while its pin, or over half of its upstreams, went up to that height in the next header.
-                It is 0 if there is none, and 1 if the mirror cannot know. A member that starts does not take a
-                mirror's word for where the chain ends if the mirror has only caught up to there.
-              schema: {type: string, pattern: "^[0-9]+$"}
-            Tallyglass-Decided:
-              description: |
-                Comes with the same answers, and from members too. It is the newest height that the server has seen
-                decided since its start, or 0. A member must have been able to vote, and a mirror must have followed it.
-              schema: {type: string, pattern: "^[0-9]+$"}
+                Comes with the answer to `held`, and with its refusal. It is the ID of the server's store, and then
+                the newest sealed height. A store that is emptied or copied gets another ID. A relay or a member
+                says `none`. A member that starts checks by this that a mirror has kept its memory.
+              schema: {type: string, pattern: "^([0-9a-f]{32}|none) [0-9]+$"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Round"}
@@ -417,6 +411,7 @@ paths:
                   margin: {type: integer}
                   unseen_committees: {type: array, items: {type: integer}, description: "The committees with unopened rounds in which the member has no seat. `margin` leaves them out, so the true one may be lower."}
                   lost: {type: string, description: "The records that every member which answers has denied, in words. A slow or absent one may still hold them."}
+                  held_up: {type: string, description: "The mirror for which the member's first vote waits, and the step that ends the wait, in words."}
                   operator_key_replaced: {type: boolean, description: "The member's seat has got another operator key and has kept its node keys, as after a theft of both."}
                   keeps_old_keys: {type: boolean, description: "The member has not erased its retired node keys, since too few peers have confirmed their handover."}
                   members: {type: array, items: {type: object}}

@@ -24,6 +24,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [The record holds the lock](signing-record.md) (partly replaced)
 - [How a member that has lost its record votes again](lost-records.md) (version 2)
 - [Peers give a restarted member leave to vote](leave-to-vote.md): the guard against old disks
+- [Guests give leave after a restart of all](guests.md): the mirrors' half of that guard, and the IDs of stores
 - [Why the members' rules hold](why-the-rules-hold.md): the arguments for the protocol page
 - [How a member goes from one committee to the next](handovers.md) (version 2)
 - [A handover that no resume can undo](final-handovers.md): notices, safe resumes, and giving a block up
@@ -726,14 +727,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [WD2](bugs/WD2-race-tests-starve.md) | Two tests failed under the race detector on a starved machine | fixed | CI |
 | [WP4](bugs/WP4-old-rounds-wait-for-several-hearings.md) | With most mirrors dead, reads of an earlier committee's rounds take up to 16 s | open | a tester |
 | [WP3](bugs/WP3-emptied-mirrors-in-a-rolling-restart.md) | Mirrors that are emptied during a rolling restart halt the beacon | fixed | a tester |
-| [WA2](bugs/WA2-power-cut-before-any-block-is-followed.md) | A power cut just after a chain's second block halts it | open | a tester |
+| [WA2](bugs/WA2-power-cut-before-any-block-is-followed.md) | A power cut just after a chain's second block halts it | fixed | a tester |
 | [WC2](bugs/WC2-steady-line-wobbles.md) | A pool of readers that rest had reads failed in waves | fixed in part | a tester |
-| [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | Members that list only relays halt after a restart | fixed in part | a tester |
+| [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | Members that list only relays halt after a restart | fixed | a tester |
 | [WD1](bugs/WD1-scenario-fails-on-a-slow-machine.md) | `draws-crashes` failed now and then | fixed in part | CI |
 | [WC1](bugs/WC1-slow-reader-loses-a-batch.md) | A slow reader of `ticket batch` lost every ticket | fixed | a tester |
 | [WO1](bugs/WO1-stale-word-counts-as-an-answer.md) | One stale word made an emptied mirror count as having answered | fixed | a tester |
 | [WO2](bugs/WO2-balancer-makes-a-rise.md) | Two restored mirrors behind one address looked like a rise | fixed | a tester |
-| [WO3](bugs/WO3-first-block-is-never-followed.md) | A mirror never followed the first block after a start | fixed in part | a tester |
+| [WO3](bugs/WO3-first-block-is-never-followed.md) | A mirror never followed the first block after a start | fixed | a tester |
 | [YD1](bugs/YD1-backlog-keeps-a-replaced-seal.md) | After a resume, a client on leases gave a backlog's rounds with the replaced certificate | fixed | a tester |
 | [YD2](bugs/YD2-steady-line-counts-as-growing.md) | A long line of reads that did not grow had reads failed | fixed | a tester |
 | [YL3](bugs/YL3-read-dials-in-a-backlog.md) | A read that was held back in a halt opened a connection in the backlog | fixed | CI |

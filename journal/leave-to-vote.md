@@ -1,6 +1,6 @@
 # Peers give a restarted member leave to vote
 
-The rules are [G1 and G2](../docs/PROTOCOL.md#leave-to-vote). Figures are for 120 members unless a line says otherwise.
+The rules are [G1 to G3](../docs/PROTOCOL.md#leave-to-vote). Figures are for 120 members unless a line says otherwise.
 
 ## The problem
 If a quorum is restored from snapshots, nobody is left to show it its old votes, and it gives rounds second values ([M1](bugs/M1-old-disk-fork.md)).
@@ -113,5 +113,4 @@ Its mirror never answers, so it tests neither G2 nor what the wait prevents, and
 **A first restore on real processes proved nothing.** The script read the height before the members had started, so the snapshots were of the newest block. The table has the second.
 
 ## What is left
-The mirrors' half is unchanged. The plan for it is a list in the key folder of the mirrors that were following, each with a random ID of its store, all of which must answer. The trial's model found no second seal with that,
-for four members with two restores and five with one. It found two values with no ID, or with a restored mirror. That would replace `mirror/followed.go`, two headers and the 20 s timer, about 290 lines for 120 (estimated).
+The mirrors' half came later, as [guests](guests.md).

@@ -11,11 +11,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/sys/durable"
@@ -50,15 +51,7 @@ func TestRestoredMembersDoNotVoteWhileTheirMirrorIsDown(t *testing.T) {
 	for _, s := range b.sites {
 		argv = append(argv, "--upstream", "http://"+s.http)
 	}
-	// A mirror that had seen no block agreed could not tell the coming restart from the restore after it.
-	first := start(b.ctx, t, argv...)
-	until(b.ctx, t, "the mirror follows", func() bool {
-		followed := apitest.Get("http://" + address + "/v1/rounds/latest?held=true").Header.Get(api.FollowedHeader)
-		return followed != "" && followed != "0"
-	})
-	first.Process.Kill()
-	first.Wait()
-	restartAll("cp -a keys data ..; tallyglass setup member --restore-from " + front.URL)
+	restartAll("rm -f keys/guests; cp -a keys data ..; tallyglass setup member --restore-from " + front.URL)
 	later := b.awaitView(ann, "a view", func(status.Report) bool { return true }).SealedRound + 24
 	start(b.ctx, t, argv...) // which must answer though no member votes yet
 	published := roundAt(b.ctx, t, address, later)
@@ -86,8 +79,8 @@ func roundAt(ctx context.Context, t *testing.T, address string, round uint64) (b
 	return body
 }
 
-// The blocks may come from restored members. Only a folder that held some before can be that of an older mirror.
-func TestAMirrorHasFollowedNothingThatRestoreGaveIt(t *testing.T) {
+// The blocks may come from restored members. Only a folder that has lost nothing still speaks for what it has served.
+func TestAMirrorHasAnotherIDAfterRestoreHasRefilledIt(t *testing.T) {
 	t.Parallel()
 	network := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli() - 10_000, PeriodMS: 500, RoundsPerEpoch: 2, EpochsPerBlock: 1})
 	source, stop := apitest.Live(network, 3)
@@ -95,10 +88,9 @@ func TestAMirrorHasFollowedNothingThatRestoreGaveIt(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	dir := t.TempDir()
-	genesis, mark := filepath.Join(dir, "genesis.json"), filepath.Join(dir, "followed")
+	genesis := filepath.Join(dir, "genesis.json")
 	chaintest.Must(0, os.WriteFile(genesis, network.Info(), 0o644)) // as a mirror that has lost its store leaves it
-	wantAfterRestore := func(folder, want string) {
-		t.Helper()
+	idAfterRestore := func() (id string) {
 		restore := exec.CommandContext(ctx, "tallyglass", "restore", "--genesis", genesis, "--dir", dir, "--from", source)
 		if out, err := restore.CombinedOutput(); err != nil {
 			t.Fatalf("restore: %v\n%s", err, out)
@@ -106,28 +98,43 @@ func TestAMirrorHasFollowedNothingThatRestoreGaveIt(t *testing.T) {
 		address := memberAddress()
 		mirror := start(ctx, t, "tallyglass", "mirror", "--chain", network.Hash().String(), "--dir", dir,
 			"--http", address, "--upstream", "http://"+memberAddress()) // which is down
-		var got string
-		until(ctx, t, "the mirror answers", func() bool {
-			got = apitest.Get("http://" + address + "/v1/rounds/latest?held=true").Header.Get(api.FollowedHeader)
-			return got != ""
+		until(ctx, t, "the mirror names its store", func() bool {
+			held, _ := apitest.Upstream("http://"+address).Held(ctx, network.Hash())
+			id = held.ID
+			return id != ""
 		})
 		mirror.Process.Kill()
 		mirror.Wait()
-		if got != want {
-			t.Errorf("in a folder %s, the mirror has followed height %s, and not %s", folder, got, want)
-		}
+		return id
 	}
-	wantAfterRestore("that was emptied", "0")
-
-	chaintest.Must(0, os.Remove(mark))
-	wantAfterRestore("of an older release", fmt.Sprint(api.FollowedUnknown))
-
-	chaintest.Must(0, durable.Save(mark, []byte("17")))
+	first := idAfterRestore()
+	if again := idAfterRestore(); again != first {
+		t.Errorf("it has lost nothing, and its ID went from %s to %s", first, again)
+	}
 	chaintest.Must(0, os.RemoveAll(filepath.Join(dir, "store")))
-	wantAfterRestore("that has lost only its store", "17")
+	if idAfterRestore() == first {
+		t.Error("it has lost its store, and kept its ID")
+	}
 }
 
-// The other three go on, so no disk is old. The mirror waits for the member's word, so only peers can free both.
+func TestSetupRefusesAListOfOnlyRelays(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	mirror, address, root := apitest.Start(t), memberAddress(), t.TempDir()
+	relay := "http://" + address
+	start(ctx, t, "tallyglass", "relay", "--chain", apitest.Network().Hash().String(), "--http", address, "--url", mirror.URL)
+	until(ctx, t, "the relay answers", func() bool { return fetchFrom(ctx, relay+"/v1/info") != "" })
+	for _, list := range []string{relay, relay + "," + mirror.URL, relay + ",http://" + memberAddress()} {
+		said, err := exec.CommandContext(ctx, "tallyglass", "setup", "member", "--root", root, "--restore-from", list).CombinedOutput()
+		written, _ := os.ReadDir(root)
+		if refused := err != nil && strings.Contains(string(said), "only relays") && len(written) == 0; refused != (list == relay) {
+			t.Errorf("with %s, setup ended with %v: %s", list, err, said)
+		}
+	}
+}
+
+// The other three go on, so no disk is old. The mirror is new, and has nobody to follow but the member.
 func TestAMemberVotesBesideANewMirrorThatFollowsOnlyIt(t *testing.T) {
 	t.Parallel()
 	b := holdCeremony(t, "--period 500ms --timeout 400ms --rounds-per-epoch 2 --epochs-per-block 2 --lookahead 6s")
@@ -145,8 +152,10 @@ func TestAMemberVotesBesideANewMirrorThatFollowsOnlyIt(t *testing.T) {
 	if time.Now().After(end) {
 		t.Error("it has not voted for 25 s")
 	}
-	until(b.ctx, t, "its mirror follows it", func() bool {
-		followed := apitest.Get("http://" + address + "/v1/rounds/latest?held=true").Header.Get(api.FollowedHeader)
-		return followed != "" && followed != "0"
-	})
+	until(b.ctx, t, "it lists its mirror", func() bool { return ann.lists(address) })
+}
+
+func (s *site) lists(guest string) bool {
+	list, _ := durable.Load(keyfolder.GuestsPath(s.keys()))
+	return strings.Contains(string(list), guest)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/fetch"
-	"tallyglass.example/tallyglass/internal/mirror"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -105,11 +104,6 @@ func (f *restoreFlags) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, history.Close()) }()
-	if history.Head().Certified == 0 { // a mirror may be started on the folder
-		if err := mirror.MarkNew(f.dir); err != nil {
-			return err
-		}
-	}
 
 	fetcher := fetch.New(fetch.Config{
 		Chain: chain, Store: history, Servers: servers, Cores: runtime.GOMAXPROCS(0),

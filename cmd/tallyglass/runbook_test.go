@@ -192,6 +192,7 @@ type realBeacon struct {
 	*testing.T
 	ctx   context.Context
 	sites []*site
+	guest string // the address of the mirror that all members list
 }
 
 // A site is one operator's two machines. Its folders "etc" and "server" stand for /etc/tallyglass and /var/lib/tallyglass.
@@ -206,7 +207,7 @@ type site struct {
 func holdCeremony(t *testing.T, settings string) *realBeacon {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	b := &realBeacon{T: t, ctx: ctx}
+	b := &realBeacon{T: t, ctx: ctx, guest: memberAddress()}
 	for _, name := range []string{"ann", "bea", "cy", "dan"} {
 		s := b.newSite(name)
 		s.follow("1. Each operator makes keys", 0, 1, 2)
@@ -221,8 +222,15 @@ func holdCeremony(t *testing.T, settings string) *realBeacon {
 		s.wants("chain  ", "START="+startAt+"; "+command+" "+settings)
 		s.start()
 	}
+	b.startGuest("tallyglass", t.TempDir())
 	b.awaitCommittee(b.sites[0], 0, "ann bea cy dan")
 	return b
+}
+
+// startGuest follows only bea, whose server is never lost, and who hides no block.
+func (b *realBeacon) startGuest(program, dir string) running {
+	return start(b.ctx, b.T, program, "mirror", "--chain", b.sites[0].genesis().Hash().String(), "--dir", dir,
+		"--http", b.guest, "--upstream", "http://"+b.sites[1].http)
 }
 
 // memberAddress is on a host of its own if the system allows that, so that the ports of the chain for draws are free too.
@@ -405,7 +413,7 @@ func (s *site) shell(machine, script string) (string, error) {
 	mirror := s.sites[min(1, len(s.sites)-1)] // bea's server is never lost
 	cmd.Env = append(os.Environ(), "NAME="+s.name, "ADDRESS="+s.address, "MIRROR=http://"+mirror.http, "CARD="+s.card,
 		"ROOT="+s.path("root"), "INSTALLED_SETTINGS="+s.path("etc/tallyglass.toml"), "HTTP="+s.http, "PRIVATE=127.0.0.1:0",
-		"MIRRORS=http://"+s.http, // no mirror runs here, so its own API stands in
+		"MIRRORS=http://"+s.guest,
 		"LEAVER=dan", "TIMEOUT=300ms", "LOOKAHEAD=3s", fmt.Sprint("BACKUP=", s.path("backup-"), backup),
 		"OLD_BACKUPS="+strings.Join(chaintest.Must(filepath.Glob(s.path("backup-?"))), " "))
 	out, err := cmd.CombinedOutput()

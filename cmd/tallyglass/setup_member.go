@@ -79,6 +79,11 @@ func (f *setupMemberFlags) run(cmd *cobra.Command) error {
 		if err := tryOut(site, p.given, server, check); err != nil {
 			return err
 		}
+		if p.given["restore-from"] != nil {
+			if err := setup.CheckMirrors(cmd.Context(), p.member.RestoreFrom); err != nil {
+				return err
+			}
+		}
 		plans = append(plans, p)
 	}
 	for _, p := range plans {

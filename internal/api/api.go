@@ -40,12 +40,10 @@ const (
 	// NewsAgeHeader comes with a mirror's latest round while the next is late. It gives [Config.NewsAge].
 	NewsAgeHeader = "Tallyglass-News-Age"
 
-	// FollowedHeader comes with the newest round that a mirror holds, and gives [Config.Followed].
-	FollowedHeader = "Tallyglass-Followed"
-	// DecidedHeader comes with it, and at a member too, and gives [Config.Decided].
-	DecidedHeader = "Tallyglass-Decided"
-	// FollowedUnknown is the followed height of a server that cannot say. It vouches for no block.
-	FollowedUnknown = 1
+	// StoreHeader comes with the newest round that a server holds. It gives [store.Store.ID] or [NoStore],
+	// and after a space the newest sealed height.
+	StoreHeader = "Tallyglass-Store"
+	NoStore     = "none"
 
 	// LeasePortHeader comes with a compact stream, and gives [Config.LeasePort].
 	LeasePortHeader = "Tallyglass-Lease-Port"
@@ -81,11 +79,6 @@ type Config struct {
 	NewsAge func() time.Duration
 	// Proved is the newest round that an upstream has proved to this mirror. It is out, whatever the clock says.
 	Proved func() uint64
-	// Decided is the newest height that this server has seen decided since its start, or 0. A member must have been
-	// able to vote, and a mirror must have followed it.
-	Decided func() uint64
-	// Followed is the newest height that this mirror has ever held on its upstreams' word, or 0.
-	Followed func() uint64
 
 	// Past is for a relay, whose store lacks it.
 	Past Past

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -32,7 +33,7 @@ func (s *server) getRound(req *request) error {
 	if err != nil {
 		return err
 	}
-	binary, caching := req.wantsBinary(), req.caching(final && s.keepsCertificate(number))+s.followedLines(req)
+	binary, caching := req.wantsBinary(), req.caching(final && s.keepsCertificate(number))+s.storeLine(req)
 	if number <= s.Store.Head().Round {
 		if !final && s.NewsAge != nil && !OnTime(s.Chain, number, s.Now()) {
 			caching += fmt.Sprintf("%s: %dms\r\n", NewsAgeHeader, s.NewsAge().Milliseconds())
@@ -58,15 +59,12 @@ func (s *server) getRound(req *request) error {
 	return nil
 }
 
-// followedLines come with refusals too, since blocks are agreed before the first round is out.
-func (s *server) followedLines(req *request) (lines string) {
-	if req.query.held && s.Followed != nil {
-		lines = fmt.Sprintf("%s: %d\r\n", FollowedHeader, s.Followed())
+// storeLine comes with refusals too, since members ask before the first round is out.
+func (s *server) storeLine(req *request) string {
+	if !req.query.held {
+		return ""
 	}
-	if req.query.held && s.Decided != nil {
-		lines += fmt.Sprintf("%s: %d\r\n", DecidedHeader, s.Decided())
-	}
-	return lines
+	return fmt.Sprintf("%s: %s %d\r\n", StoreHeader, cmp.Or(s.Store.ID(), NoStore), s.Store.Head().Sealed)
 }
 
 func (s *server) sendRound(req *request, number uint64, binary bool, caching string) error {
@@ -102,11 +100,11 @@ func (s *server) resolve(req *request) (number uint64, final bool, err error) {
 	}
 	if !ready() {
 		refusal := *errCatchingUp // a reader can still tell from that round how stale the beacon looks
-		refusal.More, refusal.Headers = map[string]any{"held": s.Store.Head().Round}, s.followedLines(req)
+		refusal.More, refusal.Headers = map[string]any{"held": s.Store.Head().Round}, s.storeLine(req)
 		return 0, false, &refusal
 	} else if req.query.held && s.Store.Head().Round == 0 {
 		refusal := *errNoneHeld
-		refusal.Headers = s.followedLines(req)
+		refusal.Headers = s.storeLine(req)
 		return 0, false, &refusal
 	}
 	return max(1, s.Store.Head().Round), false, nil

@@ -46,6 +46,8 @@ type Config struct {
 	Failed func(*upstream.Server, error)
 	// Hearings confirm each new block, seal and handover. Nil means those of a restore.
 	Hearings *Hearings
+	// Guests, if any, are told what the servers say of their stores.
+	Guests *Guests
 }
 
 // A Member is the member that a fetcher works for, and its way to its peers. No method may block.
@@ -80,11 +82,6 @@ type Fetcher struct {
 	ready atomic.Bool
 	lost  atomic.Pointer[[history.Parts]spans]
 	cores chan struct{} // a semaphore
-
-	waitBegan atomic.Pointer[time.Time] // nil until [Fetcher.Behind] is called
-	copied    atomic.Int32              // counts the servers whose newest state [Fetcher.Follow] has copied
-	lagging   atomic.Int32              // and those that have answered it without having followed the chain to its end
-	blanks    atomic.Int32              // and those that have followed nothing
 
 	urgentWrites, pastWrites [history.Parts]sync.Mutex
 

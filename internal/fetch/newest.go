@@ -137,7 +137,7 @@ func (f *Fetcher) KnownHeight() (height uint64) {
 }
 
 // Follow is [Fetcher.Run], and also copies each server's newest state once.
-// A member copies it again until the server has followed the chain to its end.
+// With [Guests] it copies it again while their leave to vote waits for that server.
 func (f *Fetcher) Follow(ctx context.Context) error {
 	return f.follow(ctx, func(*upstream.Server, error) {})
 }
@@ -146,23 +146,29 @@ func (f *Fetcher) Follow(ctx context.Context) error {
 func (f *Fetcher) follow(ctx context.Context, observe func(*upstream.Server, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.Run(ctx) })
+	copyFrom := func(ctx context.Context, s *upstream.Server) (again bool, err error) {
+		return false, f.CopyNewest(ctx, s)
+	}
+	if f.Guests != nil {
+		_ = f.Guests.load() // keepGuests reports a failure
+		group.Go(func() error { f.keepGuests(ctx); return nil })
+		copyFrom = f.visit
+	}
 	for _, s := range f.Servers {
 		group.Go(func() error {
-			backoff := delay.Backoff{Min: upstream.MinPause, Max: outageWait}
-			best := unheard
-			for {
-				worth, err := f.copyAndWeigh(ctx, s)
+			for backoff := (delay.Backoff{Min: upstream.MinPause, Max: outageWait}); ; {
+				again, err := copyFrom(ctx, s)
 				if errors.As(err, new(history.StoreError)) {
 					return err
 				} else if err != nil && ctx.Err() == nil && !errors.Is(err, history.ErrUnproved) {
 					f.Failed(s, err)
 				}
 				observe(s, err)
-				if err == nil && worth > best {
-					f.promote(best, worth)
-					best = worth
+				pause := backoff.Next()
+				if again {
+					pause = min(pause, maxPause)
 				}
-				if best == level || !delay.Sleep(ctx, f.retryAfter(backoff.Next())) {
+				if (err == nil && !again) || !delay.Sleep(ctx, pause) {
 					return nil
 				}
 			}

@@ -16,7 +16,7 @@ func TestTheGuardKnowsOfAHandoverByItsNotice(t *testing.T) {
 	history := chaintest.Must(store.Open(t.TempDir(), net.Chain, apitest.Quiet))
 	defer history.Close()
 	m := &Services{store: history, fetcher: fetch.New(fetch.Config{Chain: net.Chain, Store: history, Log: apitest.Quiet})}
-	guard := m.newGuard()
+	guard, _ := m.newGuard()
 	if guard.HandsOver(1) || guard.Waits() {
 		t.Error("a member with no mirror waits, or its first height is taken for a handover")
 	}

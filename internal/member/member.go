@@ -164,7 +164,6 @@ func (m *member) run(ctx context.Context, p process) error {
 			Now: m.Now, CaughtUp: m.reveal.CaughtUp, OnReader: m.NoteReader, Notes: m.notes,
 			Limits: cmp.Or(m.Limits, api.MemberLimits()), Reserved: listeners[3],
 			Status: m.monitor.JSON, Evidence: m.evidence.File,
-			Decided:     func() uint64 { return min(m.counts.Decided.Load(), m.store.Head().Certified) },
 			TakesClaims: func() bool { return m.roster.HasSeatIn(m.Chain.CommitteeOfHeight(m.pool.NextHeight())) },
 		})
 	})

@@ -192,12 +192,13 @@ func (s *Services) build() (err error) {
 	if err := errors.Join(err, s.resumeHandingOn(head), s.openUpgrades()); err != nil {
 		return err
 	}
-	s.guard = s.newGuard()
+	var guests *fetch.Guests
+	s.guard, guests = s.newGuard()
 	s.pool = pool.New(s.Chain, s.store, s.Organisers)
 	requests := &requestFolder{dir: keyfolder.RequestsPath(s.keyFolder.dir)}
 	s.changes = changes.New(changes.Config{
 		Chain: s.Chain, Store: s.store, Net: s.out, Call: s.transport.Call, Contacts: s.contacts, Isolated: s.isolated,
-		Admit: s.admit, Awaited: func() { s.fetcher.HearsPeers() },
+		Admit: s.admit, Awaited: s.guard.HearsPeers,
 		Keys: s.roster.Sets, WouldHalt: s.wouldHalt, Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
 	})
 	if err := s.updateAgreement(head); err != nil {
@@ -212,14 +213,14 @@ func (s *Services) build() (err error) {
 	s.history = &historyPeers{services: s, questions: inbox.New(account.Rest), others: inbox.New(account.Rest)}
 	s.fetcher = fetch.New(fetch.Config{
 		Chain: s.Chain, Store: s.store, Servers: s.RestoreFrom, Member: s.history, Cores: runtime.GOMAXPROCS(0) / 2,
-		Seed: s.Seed + 1, Log: s.Log, Failed: fetch.WarnOf(s.Log), Hearings: s.hearings,
+		Seed: s.Seed + 1, Log: s.Log, Failed: fetch.WarnOf(s.Log), Hearings: s.hearings, Guests: guests,
 	})
 	s.monitor = monitor.New(monitor.Config{
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,
 		LinkedAt: s.transport.LinkedAt, Refused: s.transport.Refused,
 		Evidence: s.evidence.Against, Requests: s.changes.Pending, Now: s.Now, Log: s.Log,
 		Renewing: s.changes.Renewing, KeepsKeys: s.keepsKeys.Load, Protocol: s.upgrades.Report,
-		HeldUp: func() bool { return s.guard.Waits() && s.fetcher.HoldsUp() },
+		HeldUp: s.guard.HeldUp,
 		Lost:   func() string { return fetch.Describe(s.fetcher.Lost()) },
 	})
 	return nil

@@ -86,7 +86,6 @@ type mirror struct {
 
 	agreement agreement
 	marks     *marks
-	followed  followed
 
 	nextCheck  nextCheck
 	checks     singleflight.Group // honest upstreams send the same bytes
@@ -187,15 +186,8 @@ func (m *mirror) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	file, err := durable.Read(followedPath(m.Dir))
-	if err != nil {
-		return err
-	}
 	m.Chain, m.newest.chain = chain, chain
 	m.store, err = store.Open(filepath.Join(m.Dir, "store"), chain, m.Log)
-	if err == nil {
-		m.followed.height.Store(parseFollowed(file, m.store.Head().Certified))
-	}
 	return err
 }
 
@@ -207,8 +199,6 @@ func (m *mirror) run(stop context.Context) error {
 		sources[server] = &source{Server: server, objects: rate.Sometimes{Interval: remindEvery}}
 		ordered = append(ordered, sources[server])
 	}
-	m.followed.words = map[string]uint64{}
-	m.saveFollowed(m.followed.height.Load()) // before any block, so that no restart hides that the folder was empty
 	m.untried.Store(int64(len(ordered)))
 	for _, u := range ordered {
 		u.tried = sync.OnceFunc(func() { m.untried.Add(-1) })
@@ -258,7 +248,6 @@ func (m *mirror) run(stop context.Context) error {
 		group.Go(func() error { return m.follow(ctx, u, m.probe) })
 		group.Go(func() error { return m.follow(ctx, u, m.skipAhead) })
 		group.Go(func() error { return m.follow(ctx, u, m.compareLineage) })
-		group.Go(func() error { m.askFollowed(ctx, u); return nil })
 		defer u.Close()
 	}
 	seed := maphash.MakeSeed()
@@ -289,8 +278,7 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 		c.Past = m.past
 	}
 	if !m.retired() {
-		c.NewsAge, c.Proved, c.KeepsUp, c.Followed = m.newsAge, m.newest.Load, m.keepsUp, m.followed.height.Load
-		c.Decided = m.followed.sinceStart.Load
+		c.NewsAge, c.Proved, c.KeepsUp = m.newsAge, m.newest.Load, m.keepsUp
 	}
 	return m.Leases.serveWith(ctx, c)
 }
@@ -313,10 +301,6 @@ func (c Config) findChain(ctx context.Context) (*spec.Chain, error) {
 	}
 	chain, err := c.fetchChain(ctx)
 	if err != nil {
-		return nil, err
-	}
-	// Mirrors of every release keep the genesis, so any blocks here were put in by something else.
-	if err := MarkNew(c.Dir); err != nil {
 		return nil, err
 	}
 	return chain, durable.Replace(path, chain.Info(), 0o644)

@@ -151,11 +151,10 @@ const lostBlockAdvice = `see "The block that was being voted on is lost" in the 
 
 // WaitsForLeave is the detail of a member that its guard against old disks keeps from voting. Only its own view has it.
 const WaitsForLeave = "in case its disk is old, it waits for over a third of the members to vote, " +
-	"or for restore-from mirrors that have followed the chain"
+	"or for its restore-from mirrors"
 
-const leaveAdvice = "Start the restore-from mirrors of each member whose own status says that it waits for them. " +
-	"If one is gone or was emptied, add a mirror that ran until the halt and has kept its disk, " +
-	`and restart the member. If there is none, see "More than 39 members are down" in the runbook.`
+const leaveAdvice = "Each member that abstains may wait for a restore-from mirror. Its own status then names that, " +
+	"and the step that ends the wait. Once over a third of the members vote, they free the rest."
 
 // Advice says what operators should do about stopped agreement, step by step.
 func (r Report) Advice() (steps []string) {
@@ -168,15 +167,17 @@ func (r Report) Advice() (steps []string) {
 		steps = append(steps, fmt.Sprintf("Bring back the %d members that are not heard from, with their disks as they are. "+
 			"If that is nearly all of them, it is %s that is cut off.", absent, r.ViewOf))
 	}
-	if a.Resume == nil && a.Height == 1 {
+	if r.HeldUp != "" {
+		steps = append(steps, r.ViewOf+" "+r.HeldUp)
+	} else if a.Resume == nil && a.Height == 1 {
 		steps = append(steps, "Start every mirror that a member names in restore-from. "+
-			"Once round 1 is due, a member without a block waits for all of its own, and its status says so.")
+			"A member that has never voted waits for all of its own, and its status says so.")
 	}
 	if a.Resume == nil && r.Lost != "" {
 		return append(steps, fmt.Sprintf("No member that answers has %s, and agreement may need that. "+
 			"Run \"tallyglass restore\" on one member, from a mirror. Wipe nothing.", r.Lost),
 			fmt.Sprintf("If no server has the block at height %d, %s", a.Height, lostBlockAdvice))
-	} else if a.Resume == nil && a.Height > 1 && r.waitsForLeave() {
+	} else if a.Resume == nil && (r.HeldUp != "" || (a.Height > 1 && r.waitsForLeave())) {
 		return append(steps, leaveAdvice)
 	} else if a.Resume == nil {
 		return append(steps, "Compare other members' views and logs. Stop, wipe and restore nothing meanwhile.",

@@ -101,6 +101,8 @@ type Report struct {
 	Requests []Request `json:"requests,omitempty"`
 	// Lost names the records that ViewOf lacks, and that none of the members it reaches has.
 	Lost string `json:"lost,omitempty"`
+	// HeldUp names the mirror for which the first vote of ViewOf waits, and the step that ends the wait.
+	HeldUp string `json:"held_up,omitempty"`
 	// Standing is nil if ViewOf has a seat in the newest committee.
 	Standing *Standing `json:"standing,omitempty"`
 	// OperatorKeyReplaced is set if ViewOf's seat has got another operator key, and has kept its node keys.
@@ -256,7 +258,7 @@ func Parse(data []byte) (r Report, err error) {
 	if err != nil || r.ViewOf == "" || r.Relays < 0 || empty || len(r.Members) > spec.MaxMembers {
 		return Report{}, fmt.Errorf("%w answer: it is not a status report", spec.ErrMalformed)
 	}
-	texts := []string{r.ViewOf, r.State, r.Agreement.State, r.Agreement.Why, r.Lost}
+	texts := []string{r.ViewOf, r.State, r.Agreement.State, r.Agreement.Why, r.Lost, r.HeldUp}
 	if resume := r.Agreement.Resume; resume != nil {
 		texts = append(texts, resume.Candidates...)
 	}

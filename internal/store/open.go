@@ -31,6 +31,7 @@ func Open(dir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.identify()
 	s.start()
 	return s, nil
 }

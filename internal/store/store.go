@@ -67,6 +67,7 @@ type Store struct {
 	lock     io.Closer
 	readOnly bool
 	isWindow bool // see [Window]
+	id       string
 	replaced atomic.Uint64
 
 	tables  [len(kindNames)]*table

@@ -8,7 +8,6 @@ package upstream
 
 import (
 	"bytes"
-	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -17,7 +16,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 	"time"
 
@@ -214,34 +212,6 @@ func (s Server) NewestHeld(ctx context.Context, c *spec.Chain) (r *spec.Round, a
 	s.onHeader = func(h http.Header) { age, _ = time.ParseDuration(h.Get(api.NewsAgeHeader)) } // a member sends none
 	r, err = s.round(ctx, c, newestHeld)
 	return r, max(0, age), err
-}
-
-// Followed returns the height in a mirror's [api.FollowedHeader], or 0 if a refusal has none. It fails as
-// [Server.NewestHeld] does.
-func (s Server) Followed(ctx context.Context, c *spec.Chain) (height uint64, err error) {
-	height, _, err = s.heightIn(ctx, c, api.FollowedHeader)
-	return height, err
-}
-
-// Decided returns the height in a server's [api.DecidedHeader], which comes with some refusals too.
-func (s Server) Decided(ctx context.Context, c *spec.Chain) (height uint64, given bool) {
-	height, given, _ = s.heightIn(ctx, c, api.DecidedHeader)
-	return height, given
-}
-
-// heightIn takes an answer that lacks the header for [api.FollowedUnknown].
-func (s Server) heightIn(ctx context.Context, c *spec.Chain, header string) (height uint64, given bool, err error) {
-	var word string
-	s.onHeader = func(h http.Header) { word = h.Get(header) }
-	_, err = s.round(ctx, c, newestHeld)
-	if err == nil && word == "" {
-		return api.FollowedUnknown, true, nil
-	}
-	height, unreadable := strconv.ParseUint(word, 10, 64)
-	if unreadable != nil {
-		return 0, false, cmp.Or(err, unreadable)
-	}
-	return height, true, err
 }
 
 // Status returns a member's view of the beacon, which nothing can prove.

@@ -1,6 +1,6 @@
 # M1: One old disk, two empty ones and 39 colluders gave a round two values
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAsManyOldDisksAsTheCommitteeAllowsForCannotFork`, `TestOldAndResumedRecordsDoNotBringALostOneBack`, `TestOldDisks`, `TestOldDisksWithinTheBound`, `TestAProofFromTooFewAnswersEndsWithItsCommittee`, `TestAQuorumOnOldDisksAsksItsMirrorBeforeItVotes`, `TestTheWaitForServersBeginsWhenTheMemberCouldVote`, `TestNoFailureOfItsServersLetsAMemberVote` and `TestRestoredMembersDoNotVoteWhileTheirMirrorIsDown`. What is left is impossible for any design, and `TestNoNumberOfOldDisksForksMembersThatHaveNoMirror` is expected to fail
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestAsManyOldDisksAsTheCommitteeAllowsForCannotFork`, `TestOldAndResumedRecordsDoNotBringALostOneBack`, `TestOldDisks`, `TestOldDisksWithinTheBound`, `TestAProofFromTooFewAnswersEndsWithItsCommittee`, `TestAQuorumOnOldDisksAsksItsMirrorBeforeItVotes`, `TestTheMirrorsChanceBeginsWhenTheMemberHearsItsPeers`, `TestNoFailureOfItsServersLetsAMemberVote` and `TestRestoredMembersDoNotVoteWhileTheirMirrorIsDown`. What is left is impossible for any design, and `TestNoNumberOfOldDisksForksMembersThatHaveNoMirror` is expected to fail
 
 The promise check found it too, as R1. It is fixed as far as any design allows: beside f colluders, n − 3f − 1 old disks are now harmless, with any number of empty ones.
 That is two at 120 members, and none at 4, 7 or 10.

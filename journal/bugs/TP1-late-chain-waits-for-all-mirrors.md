@@ -1,6 +1,6 @@
 # TP1: A chain that starts late waits for every `restore-from` mirror
 
-**State:** open. **Found by:** a tester. **Test:** `TestAChainThatStartsLateBeginsThoughAMirrorIsDown`, `TestAMemberOfAChainThatStartsLateSaysThatItWaitsForItsMirrors`
+**State:** open. **Found by:** a tester. **Test:** `TestANewChainBeginsThoughAMirrorIsDown`, `TestAMemberOfAChainThatStartsLateSaysThatItWaitsForItsMirrors`
 
 **How it shows.** Four members started after round 1 was due, with one listed mirror down. No round came until that mirror started (P24).
 
@@ -11,3 +11,5 @@ Every disk, clock and answer is then the same as in a late start, and a vote wou
 
 **What was mended.** `status` said that the members were fetching blocks, and sent operators to the steps for a lost block. A member now says that it waits for its mirrors, and the advice at height 1 is to start them.
 The status is public, so it does not give their addresses.
+
+**Since then,** [guests](../guests.md) have replaced the rule above. No clock is read, so a chain that starts on time waits in the same way. A member's status now gives the host of the mirror.

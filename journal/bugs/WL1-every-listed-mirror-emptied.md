@@ -1,6 +1,6 @@
 # WL1: Restored members fork if every mirror that they list was emptied too
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatHasFollowedNothingHasNotAnswered`, `TestAMirrorFollowsBlocksBeforeTheFirstRound`, `TestAMirrorThatCannotKnowWhatItHasFollowedSaysSo`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAGuestWithAnotherStoreGivesNoLeave`, and `TestGuests` in the simulation
 
 **How it shows.** As in [UP5](UP5-members-outrun-their-mirror.md), but the emptied mirror's pin was paused for 8 s. Rounds got second values in three runs of three (P1). It is a case of [M1](M1-old-disk-fork.md).
 
@@ -22,3 +22,5 @@
 
 **What is left** is [M1](M1-old-disk-fork.md)'s remainder. A list counts if any mirror on it has followed something, however long ago, or does not say.
 A folder that was filled with `restore` gave two values that way, which was [YG3](YG3-filled-folder-passes-for-an-old-mirror.md).
+
+**Since then,** [guests](../guests.md) have replaced the rule above. An emptied mirror has another ID, whatever its upstreams say.

@@ -1,6 +1,6 @@
 # WO1: One stale word made an emptied mirror count as having answered
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAWordThatStandsStillMakesNoBlockFollowed`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAGuestWithAnotherStoreGivesNoLeave`, and `TestGuests` in the simulation
 
 **How it showed.** Three members of four returned on snapshots, and the only mirror that they listed was emptied. They voted within 4 s, and a round got two values (P1).
 It did so in two runs of two where that mirror's upstreams were restored mirrors, and in two of two where its pin had been cut off. With those upstreams down, nobody voted.
@@ -14,3 +14,5 @@ The test of that fix demanded the 1.
 
 **Tests that changed.** Three in `followed_test.go` waited for that 1 to learn that the mirror had asked. They now count its questions. In one, a mock's word began above where it then rose to, and now begins just below.
 The rule is still in neither the model nor the simulation.
+
+**Since then,** [guests](../guests.md) have replaced the rule above. An emptied mirror has another ID, whatever its upstreams say.

@@ -1,6 +1,6 @@
 # WO2: Two restored mirrors behind one address looked like a rise
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestWhatMirrorsFollowedBeforeTheirStartIsNotPassedOn`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatIsNoGuestEndsNoWait`, `TestEveryGuestMustAnswer`
 
 **How it showed** (two runs of two). A listed mirror's only upstream was a balancer over two mirrors. Those were restored with three members of four, from snapshots a block apart.
 The listed mirror had gone down 8 blocks earlier. It vouched for the old disks, and a round got two values (P1). With equal snapshots it did not.
@@ -18,3 +18,5 @@ A word also counts only if it is the greatest so far from that address. The test
 **Cost.** One more header in a mirror's answer to `held`.
 
 **What is left** (read, and not run). A mirror that was cut off, and never restarted, keeps its word. Behind one address with a restored one, that can look like a single rise.
+
+**Since then,** [guests](../guests.md) have replaced the rule above. The stale mirror is no guest, and the absent one is awaited. No clock and no upstream's word is read.

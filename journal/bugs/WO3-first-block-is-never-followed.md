@@ -1,6 +1,6 @@
 # WO3: A mirror never followed the first block after a start
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAMirrorFollowsTheFirstBlockAfterAllHaveRestarted`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAnUpgradeToGuestsHaltsNothing`, and `TestGuests` in the simulation
 
 **How it showed** (two runs of two). One listed mirror was dead. Everything else was killed three times, a block apart, and the members then abstained for good (P24). With two blocks between the kills, the beacon went on.
 
@@ -17,3 +17,5 @@ Each restart left the mirror one more block behind. The tests' mock members alwa
 **Cost.** After a start, a mirror asks each upstream once a second until it has followed a block.
 
 **What is left.** After the upgrade from `bd7d54a`, a mirror has followed nothing to count from, so it needs two blocks. The tester's halt within that time still shows. The changelog's step now allows for it.
+
+**Since then,** [guests](../guests.md) have replaced the rule above. A mirror counts nothing, so no restart leaves it behind.

@@ -1,6 +1,6 @@
 # XK1: A mirror that was catching up lifted the guard against old disks
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatIsCatchingUpHasNotAnswered`; `TestAServerThatLagsEndsNoWaitForTheOthers`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatIsCatchingUpHasNotAnswered`, `TestEveryGuestMustAnswer`
 
 **How it showed.** Three real members of four returned on snapshots, each with four mirrors in `restore-from`. Only one mirror was up, on an empty disk, and it gave 503 for `latest`. The members voted, and round 84 got a second value (P1).
 
@@ -18,3 +18,5 @@
 **Replayed** on four real members and two mirrors: none voted while the mirror with the newer blocks was away.
 
 The tester also showed a fork with a mirror that had caught up from a restored member. That is [XK4](XK4-mirror-vouches-for-old-disks.md), which made this rule stricter.
+
+**Since then,** [guests](../guests.md) have replaced the rule above. One guest must still have caught up.

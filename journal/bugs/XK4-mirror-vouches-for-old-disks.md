@@ -1,6 +1,6 @@
 # XK4: A mirror caught up from a restored member, and lifted the guard against old disks
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatHasOnlyCaughtUpEndsNoWaitForTheOthers`, `TestAMirrorWithNoRoundCountsOnlyUntilOneIsDue`, `TestAnEmptyMirrorHasFollowedNothingThatItCaughtUpOn`, `TestAMirrorRemembersWhatItHasFollowed`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAGuestWithAnotherStoreGivesNoLeave`, `TestAMirrorThatIsNoGuestEndsNoWait`, `TestEveryGuestMustAnswer`, `TestWithNoListAllMirrorsMustAnswer`
 
 **How it showed.** Three real members of four returned on snapshots, while the mirror with the newer blocks was away. Their other mirror had an empty disk, and pinned one of them.
 It caught up from that member, the members voted 20 s later, and a round got a second value (P1). The tester called it XK1b. A mirror that had been stopped, or paused, since before the snapshots gave the same fork.
@@ -34,3 +34,5 @@ Once the other mirror and the fourth member were back, all served the first valu
 the three had discarded their stale records, and `status` asked for resumes. It also stood still in a run of XK1 before this fix.
 
 With no old disk, the beacon went on after a kill of everything: with all back, with both mirrors emptied, and with one member and one mirror left dead.
+
+**Since then,** [guests](../guests.md) have replaced the rule above. A mirror that has only caught up has another store, or is no guest.

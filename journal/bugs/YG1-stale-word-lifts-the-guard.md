@@ -1,6 +1,6 @@
 # YG1: An upstream's stale word let restored members fork
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAWordThatStandsStillMakesNoBlockFollowed`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatIsNoGuestEndsNoWait`, `TestEveryGuestMustAnswer`
 
 **How it showed.** Three members of four returned on snapshots, and the only mirror to answer had gone down long before those were taken. Rounds got two values (P1) in three cases, each run once. The older rule had halted in all.
 In one, the mirror's pin had been cut off at the time of the snapshots. In the others, its upstreams were mirrors that were restored with the members, as the guide's layout allows.
@@ -28,3 +28,5 @@ That 1 was [WO1](WO1-stale-word-counts-as-an-answer.md). [WO2](WO2-balancer-make
 
 **Tests that changed.** The mock members of `followed_test.go` gave one word from the start, which is this bug. They now go up to the same heights in the mirror's sight, and a block that the mirror lacks has a test of its own.
 The rule is in neither the model nor the simulation.
+
+**Since then,** [guests](../guests.md) have replaced the rule above. The stale mirror is no guest, and the absent one is awaited. No clock and no upstream's word is read.

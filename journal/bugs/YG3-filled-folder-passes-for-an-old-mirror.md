@@ -1,6 +1,6 @@
 # YG3: A mirror's folder that was filled from restored members let them fork
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorHasFollowedNothingThatRestoreGaveIt`, `TestAMirrorHasFollowedNothingInAStoreThatWasPutInItsFolder`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorHasAnotherIDAfterRestoreHasRefilledIt`, `TestAStoreKeepsItsIDOnlyWhileItForgetsNothing`
 
 **How it showed.** Four members returned on snapshots, and both of their mirrors were emptied, as in [WL1](WL1-every-listed-mirror-emptied.md). But one mirror's folder was first filled from those members with `restore`.
 The members voted, and 34 rounds got second values (P1). The twin was a mirror that was started on a copy of a member's data folder. It is a case of [M1](M1-old-disk-fork.md).
@@ -33,3 +33,5 @@ The scenarios `restore` and `draws-wipes` passed, once each.
 **Cost.** WL1's halt now covers such mirrors too, until they see a block agreed. `restore` leaves the small file in a member's folder, where nothing reads it.
 
 **What is left.** Blocks that are copied in by hand beside a `genesis.json` still pass for an older mirror's, as do those of a mirror whose `followed` is damaged.
+
+**Since then,** [guests](../guests.md) have replaced the rule above. A store that was refilled or copied in has another ID.

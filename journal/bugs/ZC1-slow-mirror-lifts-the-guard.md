@@ -1,6 +1,6 @@
 # ZC1: A mirror with a slow clock lets restored members fork
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestASlowClockMakesNoOldBlockCountAsFollowed`, `TestOnlyThePinOrAMajorityMakesABlockFollowed`, `TestAMemberSaysWhatItHasSeenDecidedOnlySinceItsStart`, `TestADecisionFromBeforeAStartIsNotCountedAsSeen`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorThatIsNoGuestEndsNoWait`, `TestEveryGuestMustAnswer`
 
 **How it shows** (two runs of two, and not with a right clock). Three members of four returned on snapshots. The only mirror to answer had gone down 15 blocks before those were taken, and returned with its clock 120 s slow.
 Round 46 had a second value 23 s later (P1). It is a case of [M1](M1-old-disk-fork.md).
@@ -40,3 +40,5 @@ Members of `bd7d54a` give no word. So until a mirror's pin, or over half of its 
 **The fix caused** [YG1](YG1-stale-word-lifts-the-guard.md), which is fixed, and [YG2](YG2-member-and-its-mirror-wait-for-each-other.md), which is open. The table above is from before YG1's fix.
 
 **Tests that were replaced.** `TestOnlyABlockThatWasBegunInSightCountsAsFollowed` checked the rule of the clock, and is gone. The others of that file now run a whole mirror.
+
+**Since then,** [guests](../guests.md) have replaced the rule above. The stale mirror is no guest, and the absent one is awaited. No clock and no upstream's word is read.

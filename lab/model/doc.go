@@ -33,6 +33,7 @@
 // one until its member has ruled a height out. So does a resumed one. A second machine that
 // runs with the same keys counts as a colluder, and so does a machine whose memory is restored too.
 // guard.go is a model of its own, for the guard that keeps any number of restored members from a sealed height.
+// guests.go is one for the mirrors' half of that guard.
 //
 // # Intents
 //

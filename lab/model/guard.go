@@ -3,8 +3,6 @@ package model
 import (
 	"fmt"
 	"math/bits"
-	"slices"
-	"strings"
 )
 
 // This is a model of its own, for the guard against old disks. Height 1 is decided, height 2 seals it, and then any
@@ -167,11 +165,6 @@ func (r guardRules) groupSteps(s guardState, set int, visit guardVisit) {
 
 // searchGuard visits every state, and returns how many there are, and a shortest story of a fork if there is one.
 func (r guardRules) searchGuard() (states int, fork string) {
-	type edge struct {
-		from guardState
-		what string
-		who  int
-	}
 	var first guardState
 	for i := range r.size {
 		first.members[i] = guarded{height: 1, checked: true, leave: 1}
@@ -179,21 +172,8 @@ func (r guardRules) searchGuard() (states int, fork string) {
 			first.members[i].leave = 0
 		}
 	}
-	seen := map[guardState]edge{first: {}}
-	for queue := []guardState{first}; len(queue) > 0; queue = queue[1:] {
-		s := queue[0]
-		if s.forked {
-			var story []string
-			for ; s != first; s = seen[s].from {
-				story = slices.Insert(story, 0, fmt.Sprintf("%0*b %s", r.size, seen[s].who, seen[s].what))
-			}
-			return len(seen), strings.Join(story, "; ")
-		}
-		visit := func(t guardState, what string, who int) {
-			if _, ok := seen[t]; !ok {
-				seen[t], queue = edge{s, what, who}, append(queue, t)
-			}
-		}
+	steps := func(s guardState, next func(guardState, guardStep)) {
+		visit := func(t guardState, what string, who int) { next(t, guardStep{what, who}) }
 		for i := range r.size {
 			r.memberSteps(s, i, visit)
 		}
@@ -201,5 +181,12 @@ func (r guardRules) searchGuard() (states int, fork string) {
 			r.groupSteps(s, set, visit)
 		}
 	}
-	return len(seen), ""
+	return shortestStory(first, steps, func(s guardState) bool { return s.forked })
 }
+
+type guardStep struct {
+	what string
+	who  int
+}
+
+func (s guardStep) String() string { return fmt.Sprintf("%0*b %s", maxGuarded, s.who, s.what) }

@@ -218,6 +218,7 @@ func (s *simulation) inspect() {
 		if m.process != nil && !m.ghost {
 			s.inspectLineage(m.process)
 			s.inspectStore(m.process)
+			s.feedGuests(m.process.services.Store())
 		}
 	}
 	s.followLineage()

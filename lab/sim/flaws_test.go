@@ -21,7 +21,7 @@ var flawsFlag = flag.Bool("flaws", false, "build the product with each flaw in t
 // into the product, and names the failures that must follow. Without -flaws, this only
 // checks that they still fit the code. Those named handover-* are sought in the schedules
 // of TestHandovers, old-* in those of TestOldDisks, intent-* in those of TestIntents,
-// unreadable-* in those of TestReadErrors, guard-* in those of TestGuard,
+// unreadable-* in those of TestReadErrors, guard-* in those of TestGuard, guests-* in those of TestGuests,
 // link-* in those of TestBrokenLinks, copy-* in those of TestCopies, resume-* in those of TestResumes,
 // thieves-* in those of TestThieves, upgrade-* in those of TestUpgrades, and shunned-* with a slow dealer.
 func TestFlawsAreFound(t *testing.T) {
@@ -41,6 +41,7 @@ func TestFlawsAreFound(t *testing.T) {
 				"resume":     Resumes,
 				"upgrade":    Upgrades,
 				"guard":      Guarded,
+				"guests":     Guests,
 			}[prefix]
 			if *flawsFlag {
 				search(t, build(t, overlay), family, strings.Fields(kinds))

@@ -25,7 +25,7 @@ func newGuardedPlan(seed uint64, r *rand.Rand) plan {
 // mirrors returns what a member lists at its next start. No such port exists, so a call fails without a socket.
 func (s *simulation) mirrors() []*upstream.Server {
 	if !s.guarded {
-		return nil
+		return s.listGuests()
 	}
 	return []*upstream.Server{chaintest.Must(upstream.New("http://127.0.0.1:65536"))}
 }

@@ -65,6 +65,8 @@ const Changing = 1 << 32
 func newPlan(seed uint64) plan {
 	r := rand.New(rand.NewPCG(seed, 0))
 	switch {
+	case seed >= Guests:
+		return newGuestsPlan(seed, r)
 	case seed >= Guarded:
 		return newGuardedPlan(seed, r)
 	case seed >= Upgrades:

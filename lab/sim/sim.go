@@ -12,6 +12,7 @@
 //	draws.go      how organisers register draws, how colluders attack that, and what must hold of it
 //	olddisks.go   the scripts that attack with old signing records, and with silence towards lost ones
 //	guard.go      the script in which members have the guard against old disks
+//	guests.go     the script in which they have mirrors too
 //	intents.go    the scripts in which a member must find out whether it has voted
 //	resumes.go    the scripts in which operators replace a block, and change no value or handover
 //	upgrades.go   the script in which the members change their protocol
@@ -102,6 +103,7 @@ type simulation struct {
 	honest    []*machine // in that committee
 	colluders int        // likewise
 	guarded   bool       // members that start from now on have the guard against old disks
+	guests    []*guest
 	operators
 	organisers
 	network
@@ -134,6 +136,9 @@ func Run(t *testing.T, seed uint64, dir string, verbose bool) (result Result) {
 		for _, m := range s.machines {
 			s.stop(m)
 		}
+		for _, g := range s.guests {
+			s.stopGuest(g)
+		}
 		s.unlocked(func() { time.Sleep(time.Minute) }) // until the engines' last timers have fired
 		result = s.result
 		result.Counts["heights"], result.Counts["rounds"] = int(s.certified), len(s.rounds)
@@ -155,6 +160,9 @@ func (s *simulation) setUp() {
 	}
 	for _, m := range s.originals() {
 		s.addTwin(m)
+	}
+	if s.script == hosting {
+		s.addGuests()
 	}
 	s.followLineage()
 }
@@ -237,6 +245,8 @@ func (s *simulation) runScript() {
 		s.upgradeFaults()
 	case guarding:
 		s.guardFaults()
+	case hosting:
+		s.guestFaults()
 	case sleeper:
 		s.sleeperFaults()
 	}

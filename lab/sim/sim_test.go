@@ -52,6 +52,9 @@ func TestOldDisks(t *testing.T) { runSchedules(t, OldDisks, "1-8") }
 // TestGuard gives them schedules in which members restart beside a dead mirror, and a quorum is then restored.
 func TestGuard(t *testing.T) { runSchedules(t, Guarded, "1-4") }
 
+// TestGuests gives them schedules in which all restart or are restored, beside two mirrors.
+func TestGuests(t *testing.T) { runSchedules(t, Guests, "1-2") }
+
 // TestIntents gives them schedules in which a member has forgotten whether it voted at the open height.
 func TestIntents(t *testing.T) { runSchedules(t, Intents, "1-8") }
 

@@ -21,6 +21,9 @@ func RenewedPath(dir string) string { return filepath.Join(dir, "renewed") }
 // RequestsPath returns where a key folder holds the renewals and motions that its member is to hand in.
 func RequestsPath(dir string) string { return filepath.Join(dir, "requests") }
 
+// GuestsPath returns where a key folder holds the list of mirrors that were following its member.
+func GuestsPath(dir string) string { return filepath.Join(dir, "guests") }
+
 // SeedFolders returns the folders that hold node keys: perhaps dir itself, and those of later keys.
 // With an error there may be more, in folders that cannot be read.
 func SeedFolders(dir string) (folders []string, err error) {

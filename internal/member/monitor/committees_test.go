@@ -31,7 +31,7 @@ func TestAThiefOfBothKindsOfKeyRaisesTheAlarm(t *testing.T) {
 			Evidence: func(string) []string { return nil }, Requests: func() []status.Request { return nil },
 			Lost:      func() string { return "" },
 			KeepsKeys: func() bool { return false },
-			HeldUp:    func() bool { return false },
+			HeldUp:    func() string { return "" },
 			Protocol:  func(string) *status.Protocol { return &status.Protocol{InForce: 1} },
 		}).Report()
 		if (r.Alarm() != nil) != want || strings.Contains(r.Table(), "thief") != want {

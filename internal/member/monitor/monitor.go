@@ -42,7 +42,7 @@ type Config struct {
 	Protocol  func(self string) *status.Protocol
 	Renewing  func() bool      // reports whether a valid renewal of this member waits for a block
 	Lost      func() string    // names the records that no member seems to have
-	HeldUp    func() bool      // reports whether this member's first vote waits for its guard against old disks
+	HeldUp    func() string    // says what this member's first vote waits for from its mirrors, if anything
 	KeepsKeys func() bool      // reports whether spent keys are kept, since their handover is in doubt
 	Now       func() time.Time // the wall clock; intervals are by the monotonic one
 	Log       *slog.Logger
@@ -185,7 +185,7 @@ func (mon *Monitor) report(linked []int) (r *status.Report, suspected status.Agr
 		Time:  status.Timestamp(now), Started: status.Timestamp(mon.started),
 		State: mon.state(overdue), Round: mon.round, LagMS: max(0, mon.lag, overdue).Milliseconds(),
 		SealedRound: sealed, SealedAheadMS: c.Due(sealed).Sub(now).Milliseconds(),
-		Requests: mon.Requests(), Lost: mon.Lost(), KeepsOldKeys: mon.KeepsKeys(),
+		Requests: mon.Requests(), Lost: mon.Lost(), KeepsOldKeys: mon.KeepsKeys(), HeldUp: mon.HeldUp(),
 	}
 	mon.self.describeSelf(mon.Condition(), mon.height.Load())
 	seats := mon.seats(mon.round)
@@ -345,7 +345,7 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 		m.State, m.Detail = misfit, why
 	case !m.Says.Ready:
 		m.State, m.Detail = status.Behind, "it is fetching the newest blocks"
-		if member == seat.Self && m.Says.Certified == 0 && mon.HeldUp() {
+		if member == seat.Self && m.Says.Certified == 0 && mon.HeldUp() != "" {
 			m.Detail = status.WaitsForLeave
 		}
 	case p.ticksWithoutShare > shareTicks && time.Since(p.shareAt) > mon.maxShareGap:
@@ -358,7 +358,7 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 		m.State = status.NoRecord
 	case !m.Says.Votes && votes:
 		m.State = status.Abstaining
-		if member == seat.Self && mon.HeldUp() {
+		if member == seat.Self && mon.HeldUp() != "" {
 			m.Detail = status.WaitsForLeave
 		}
 	case m.Says.MissingRounds > 0:

@@ -198,7 +198,7 @@ func playOn(t *testing.T, c *spec.Chain, scene func(*stage)) {
 				Requests: func() []status.Request { return nil }, Lost: func() string { return "" },
 				KeepsKeys: func() bool { return false },
 				Protocol:  func(string) *status.Protocol { return &status.Protocol{InForce: 2, From: 2} },
-				HeldUp:    func() bool { return s.actor(i).heldUp },
+				HeldUp:    func() string { return map[bool]string{true: "It waits for a guest."}[s.actor(i).heldUp] },
 				Now:       func() time.Time { return time.Now().Add(s.actor(i).skew) },
 				Refused: func(member int) error {
 					return map[bool]error{true: errors.New("it speaks wire version 9")}[member < 7 && s.actor(member).otherVersion]

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// mirrorsWait is how long the mirrors have to prove a later block, before the word of f + 1 peers is taken.
-// It must end, since they may be dead.
+// mirrorsWait is how long the mirrors have to prove a later block, before the word of f + 1 peers, or of only some
+// mirrors, is taken. It must end, since they may be dead.
 const mirrorsWait = 20 * time.Second
 
 // A Guard keeps a quorum that was restored by accident from deciding a sealed height again. A process gets *leave* to
@@ -17,20 +17,33 @@ const mirrorsWait = 20 * time.Second
 // height, so any f + 1 include one of those. But it may lie, or have been misled by its own mirrors, so this member's
 // have their chance first. Only q peers give leave at once, since they could decide the height without it.
 type Guard struct {
-	// Behind reports whether the mirrors have shown that a height is decided, or may yet.
-	// It is nil if the operator has named none, and so does without the guard.
-	Behind func(height uint64) bool
+	// Missing says what the mirrors have yet to show, or nothing once they give leave. It is told whether they have had
+	// their chance. It is nil if the operator has named none, and so does without the guard.
+	Missing func(waited bool) string
 	// Certified returns the newest height that anybody has proved to be certified.
 	Certified func() uint64
 	// HandsOver reports whether a height may be the last of its committee.
 	HandsOver func(height uint64) bool
 
-	leave atomic.Uint64 // the height at which the process got it, or zero
-	heard time.Time     // when it first heard its peers; until then its network may have been down
+	leave atomic.Uint64             // the height at which the process got it, or zero
+	heard atomic.Pointer[time.Time] // when it first heard its peers; until then its network may have been down
 }
 
 // Waits reports whether the process needs leave to vote, and has yet to get it.
-func (g *Guard) Waits() bool { return g.Behind != nil && g.leave.Load() == 0 }
+func (g *Guard) Waits() bool { return g.Missing != nil && g.leave.Load() == 0 }
+
+// HearsPeers begins the mirrors' chance. A newcomer calls it before it has a seat, to spare its first height that.
+func (g *Guard) HearsPeers() { g.heard.CompareAndSwap(nil, new(time.Now())) }
+
+func (g *Guard) hasWaited() bool { return time.Since(*g.heard.Load()) >= mirrorsWait }
+
+// HeldUp says what a member that has heard its peers waits for from its mirrors, if anything.
+func (g *Guard) HeldUp() string {
+	if !g.Waits() || g.heard.Load() == nil {
+		return ""
+	}
+	return g.Missing(g.hasWaited())
+}
 
 // passesGuard reports whether the member may vote, as far as its guard goes. Ask only once it hears its peers.
 func (s *Service) passesGuard(height uint64) bool {
@@ -38,20 +51,18 @@ func (s *Service) passesGuard(height uint64) bool {
 	if !g.Waits() {
 		return true
 	}
-	byMirrors := !g.Behind(height)
-	peers, needed := s.peersFor(height), s.Committee.Quorum()
-	if g.heard.IsZero() {
-		g.heard = time.Now()
-	} else if time.Since(g.heard) >= mirrorsWait {
+	g.HearsPeers()
+	missing, peers, needed := g.HeldUp(), s.peersFor(height), s.Committee.Quorum()
+	if g.hasWaited() {
 		needed = s.Committee.Faults() + 1
 	}
-	byPeers := peers >= needed && g.Certified() <= height // a proof outweighs anybody's word
-	if byMirrors || byPeers {
+	// A proof outweighs anybody's word. It is read last, so that it includes what the mirrors have shown.
+	if byPeers := peers >= needed; (missing == "" || byPeers) && g.Certified() <= height {
 		g.leave.Store(height)
 		s.Log.Info("this member may vote, since nobody shows a newer block", "height", height, "by_peers", byPeers)
 	} else if time.Since(s.poll.began) > askAgainAfter && s.poll.complained.Ready(time.Now(), pollLasts) {
 		s.Log.Warn("in case its disk is old, this member waits for members that vote, or for its restore-from mirrors",
-			"height", height, "members_that_show_no_newer_block", peers, "needed", needed)
+			"height", height, "members_that_show_no_newer_block", peers, "needed", needed, "mirrors", missing)
 	}
 	return !g.Waits()
 }

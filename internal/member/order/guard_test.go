@@ -15,7 +15,7 @@ const mirrorAnswers, mirrorIsDead = true, false
 
 func newTestGuard(mirror bool) *Guard {
 	return &Guard{
-		Behind:    func(uint64) bool { return mirror == mirrorIsDead },
+		Missing:   func(bool) string { return map[bool]string{mirrorIsDead: "its mirror"}[mirror] },
 		Certified: func() uint64 { return 0 },
 		HandsOver: func(uint64) bool { return false },
 	}

@@ -128,9 +128,6 @@ func (h *height) advance(ctx context.Context) error {
 	if commit := h.decision(); commit != nil {
 		h.stopEngine()
 		h.reported, h.decidedAt = true, time.Now()
-		if h.voting.Load() {
-			h.Counts.Decided.Store(h.number)
-		}
 		h.app.Decided(ctx, h.number, commit.Value)
 		return nil
 	}

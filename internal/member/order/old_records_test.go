@@ -200,22 +200,3 @@ func TestMembersStillFinishTheHeightOfAHandoverThatTheyKnow(t *testing.T) {
 		c.decide(1, time.Minute)
 	})
 }
-
-// A snapshot may hold a decision. Mirrors would vouch for its block if the restored member counted it.
-func TestADecisionFromBeforeAStartIsNotCountedAsSeen(t *testing.T) {
-	scenario(t, 4, func(c *cluster) {
-		m := c.members[0]
-		c.start(0, 1, 2, 3)
-		if c.decide(1, 2*time.Second); m.service.Counts.Decided.Load() != 1 {
-			t.Error("it does not count a decision in which it took part")
-		}
-		for _, member := range c.members {
-			member.crash()
-		}
-		c.locked(func() { m.decision = "" })
-		c.start(0)
-		if c.awaitAll(time.Minute, 0); m.service.Counts.Decided.Load() != 0 {
-			t.Error("it counts a decision that it found on its disk")
-		}
-	})
-}

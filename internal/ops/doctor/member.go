@@ -58,16 +58,25 @@ func Member(ctx context.Context, files Files, limits api.Limits) []Finding {
 
 // guards checks the mirrors that a member asks before it votes.
 func (f *findings) guards(ctx context.Context, mirrors []*upstream.Server, chain spec.Hash) {
-	failures := make([]error, len(mirrors))
+	failures, nameless := make([]error, len(mirrors)), make([]bool, len(mirrors))
 	var asking sync.WaitGroup
 	for i, mirror := range mirrors {
-		asking.Go(func() { _, failures[i] = mirror.Chain(ctx, chain) })
+		asking.Go(func() {
+			_, failures[i] = mirror.Chain(ctx, chain)
+			if failures[i] == nil {
+				held, _ := mirror.Held(ctx, chain)
+				nameless[i] = held.ID == ""
+			}
+		})
 	}
 	asking.Wait()
 	for i, err := range failures {
 		if err != nil {
 			f.add("mirrors", Warn, "%s: %v; after a start, the member may not vote until it answers",
 				mirrors[i].URL, err)
+		} else if nameless[i] {
+			f.add("mirrors", Warn, "%s names no store, so it cannot let the member vote after a restart of all; "+
+				"list mirrors of this release that have disks, and let proxies pass on Tallyglass-Store", mirrors[i].URL)
 		}
 	}
 }

@@ -1,0 +1,206 @@
+package fetch
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/offpeak"
+	"tallyglass.example/tallyglass/internal/sys/delay"
+	"tallyglass.example/tallyglass/internal/sys/durable"
+	"tallyglass.example/tallyglass/internal/upstream"
+)
+
+// relistEvery is for a halt, in which no block has the list renewed, though a mirror may get a new disk.
+const relistEvery = time.Minute
+
+// Guests are the mirrors that were following the chain while a member could vote, each with the ID of its store.
+//
+// If a quorum's disks are all restored by accident, no member is left to tell them so. Their lists are restored too,
+// and name the mirrors that may have seen what came after. So the member votes once each of those has shown its newest
+// block from the same store. Any other mirror may only echo restored members. See journal/guests.md.
+type Guests struct {
+	Path    string // of the list
+	Mirrors []*upstream.Server
+	Waits   func() bool // reports whether the member has yet to get leave to vote
+
+	mu     sync.Mutex
+	list   map[string]string      // IDs by URL; empty if there is none yet
+	unread error                  // why the list is not known
+	heard  map[string]mirrorsWord // by URL, of the mirrors whose newest block the member knows of
+}
+
+type mirrorsWord struct {
+	upstream.Held
+	// early is for a word from before the first seal. No mirror can catch up then, and a relay has forgotten nothing.
+	early bool
+}
+
+func (w mirrorsWord) isLevel() bool { return w.CaughtUp || w.early }
+
+const (
+	onceSure   = "once every operator has confirmed that no member's disk was restored, "
+	deleteList = `delete the file "guests" in this member's keys folder.`
+)
+
+// Missing says what keeps the mirrors from giving leave to vote, and what ends that. It is empty if nothing does.
+// Until they have been waited for, all must answer, since one that is no guest may have come back and seen more.
+func (g *Guests) Missing(waited bool) string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.unread != nil {
+		return "cannot read its list of guests, and its log says why. Mend that, or " + onceSure + deleteList
+	}
+	var guests, replaced, silent, late []string
+	vouched := false
+	for _, s := range g.Mirrors {
+		id, listed := g.list[s.URL]
+		held, answered := g.heard[s.URL]
+		if listed || len(g.list) == 0 {
+			guests, vouched = append(guests, s.URL), vouched || held.early || (held.CaughtUp && held.ID != "")
+		}
+		switch {
+		case listed && answered && held.ID != id:
+			replaced = append(replaced, s.URL)
+		case (listed && !answered) || (len(g.list) == 0 && !held.isLevel()):
+			silent = append(silent, s.URL)
+		case !held.isLevel():
+			late = append(late, s.URL)
+		}
+	}
+	switch {
+	case silent != nil:
+		return fmt.Sprintf("waits for the mirrors %+q, which may hold blocks that it has lost. Bring them back. "+
+			"If one is gone, then "+onceSure+"take it off restore-from and restart the member.", origins(silent))
+	case replaced != nil:
+		return fmt.Sprintf("waits since the mirrors %+q no longer have the stores with which they followed it. "+
+			"Unless those can be brought back, then "+onceSure+deleteList, origins(replaced))
+	case guests == nil:
+		return fmt.Sprintf("waits for the mirrors %+q, which restore-from no longer names. "+
+			"Name them again, or "+onceSure+deleteList, origins(slices.Sorted(maps.Keys(g.list))))
+	case !vouched && len(g.list) == 0:
+		return "waits since no mirror in restore-from names a store. Add one of this release that has a disk, " +
+			"let proxies pass on Tallyglass-Store, and restart the member."
+	case !vouched || (!waited && late != nil):
+		return fmt.Sprintf("waits for the mirrors %+q to start and catch up.", origins(late))
+	}
+	return ""
+}
+
+// origins leaves out users and paths, which may be secrets, since a member's status is public.
+func origins(addresses []string) (short []string) {
+	for _, address := range addresses {
+		if u, err := url.Parse(address); err == nil {
+			short = append(short, u.Scheme+"://"+u.Host)
+		}
+	}
+	return short
+}
+
+// load takes a list that is damaged, or that the operator has deleted, for none.
+func (g *Guests) load() error {
+	var list map[string]string
+	data, err := durable.Load(g.Path)
+	if err == nil {
+		err = json.Unmarshal(data, &list)
+	} else if errors.Is(err, durable.ErrLost) {
+		err = nil
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.list, g.unread = list, err
+	return err
+}
+
+// hear notes a mirror's word, and reports whether the member needs no other from it.
+func (g *Guests) hear(address string, held mirrorsWord) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.heard == nil {
+		g.heard = map[string]mirrorsWord{}
+	}
+	g.heard[address] = held
+	id, listed := g.list[address]
+	return held.isLevel() && (held.ID == id || !listed) && (held.ID != "" || held.Forgets) && g.unread == nil
+}
+
+// visit is [Fetcher.CopyNewest] for a member with guests. It reports whether its first vote may need another visit.
+func (f *Fetcher) visit(ctx context.Context, s *upstream.Server) (again bool, err error) {
+	held, failure := s.Held(ctx, f.Chain.Hash()) // first, so that the copy has all that it tells of
+	if err := f.CopyNewest(ctx, s); err != nil || failure != nil {
+		return f.Guests.Waits(), err
+	}
+	known := f.KnownHeight()
+	if (held.Sealed == 0 || held.Sealed < known) && f.Guests.hear(s.URL, mirrorsWord{held, known <= 1}) {
+		return false, nil
+	}
+	s.Close() // on a new connection, a balancer may choose the guest
+	return f.Guests.Waits(), nil
+}
+
+// keepGuests renews the list once a block, from when the member may vote. Until then it sees whether that is deleted.
+func (f *Fetcher) keepGuests(ctx context.Context) {
+	g := f.Guests
+	beat := func() bool { return delay.Sleep(ctx, offpeak.UntilBeat(f.Chain.Params, time.Now(), idleTick)) }
+	for told := false; g.Waits(); {
+		if err := g.load(); err != nil && !told {
+			told = true
+			f.Log.Warn("the list of guests cannot be read, so only other members can let this one vote", "error", err)
+		}
+		if !beat() {
+			return
+		}
+	}
+	// Only this goroutine writes the list. Those on it count as level with the member until they show otherwise.
+	list, seen, best := g.list, map[string]upstream.Held{}, uint64(0)
+	for address, id := range list {
+		seen[address] = upstream.Held{ID: id, Sealed: f.Store.Head().Sealed}
+	}
+	for ctx.Err() == nil {
+		asked, at := f.Store.Head().Certified, time.Now()
+		f.askGuests(ctx, seen)
+		level := map[string]string{}
+		for _, s := range g.Mirrors {
+			best = max(best, seen[s.URL].Sealed)
+		}
+		for _, s := range g.Mirrors {
+			if held := seen[s.URL]; held.ID != "" && held.Sealed+1 >= best {
+				level[s.URL] = held.ID
+			}
+		}
+		if len(level) > 0 && !maps.Equal(level, list) { // no list at all would ask less than an old one
+			data, _ := json.Marshal(level) // which cannot fail
+			if err := durable.Save(g.Path, data); err != nil {
+				f.Log.Warn("the list of guests cannot be saved; check the disk", "error", err)
+			} else {
+				list = level
+				f.Log.Info("listed the mirrors that follow the chain", "guests", slices.Sorted(maps.Keys(list)))
+			}
+		}
+		for beat() && f.Store.Head().Certified == asked && time.Since(at) < relistEvery {
+		}
+	}
+}
+
+// askGuests updates what was seen of each mirror that has a store. One that is silent keeps its last word, and none
+// counts as ahead of the member, or a liar could push the others off the list.
+func (f *Fetcher) askGuests(ctx context.Context, seen map[string]upstream.Held) {
+	words := make([]upstream.Held, len(f.Guests.Mirrors))
+	var asking sync.WaitGroup
+	for i, s := range f.Guests.Mirrors {
+		asking.Go(func() { words[i], _ = s.Held(ctx, f.Chain.Hash()) })
+	}
+	asking.Wait()
+	for i, held := range words {
+		if held.ID != "" {
+			held.Sealed = min(held.Sealed, f.Store.Head().Sealed)
+			seen[f.Guests.Mirrors[i].URL] = held
+		}
+	}
+}

@@ -1,0 +1,67 @@
+# Guests give leave after a restart of all
+
+The rules are [G2 and G3](../docs/PROTOCOL.md#leave-to-vote). [Peers](leave-to-vote.md) free a restarted member if 40 of 120 have stayed up. This is for when fewer have.
+
+## The problem
+A restart of all looks just like a restore of all, unless somebody remembers more than the members. At `e9cccf82` a mirror vouched for a block that it had *followed*, on its upstreams' word.
+But a mirror knows only what members told it. Seven bugs found echoes that passed for memory ([XK4](bugs/XK4-mirror-vouches-for-old-disks.md), WL1, WO1, UO1, YG1, YG3, ZC1), and their fixes caused halts (UP3, WO3, WA2).
+
+## The rule
+The member says whom to ask. While it may vote, it lists the mirrors that keep up with it, each with the ID of its store. A restore brings back the list of that time, and those mirrors are the ones that may have seen what came after.
+Each must answer from the same store. So no mirror has to know whether a block is old, and `mirror/followed.go`, its file, two headers and four standings are gone.
+
+| choice | why (by reasoning, unless a test is named) |
+| --- | --- |
+| "Within one block" is of the best mirror, by each one's last word | A mirror is asked just as the member has a block, so a sound one is often one behind. If all mirrors die together, all stay guests. |
+| No mirror counts as ahead of the member | One liar could otherwise make itself the only guest. |
+| The list is never emptied, and is written only when it changes | No list asks less than an old one. A write at each block would add two syncs to it. |
+| Mirrors that are no guests have 20 s | One may have come back after the snapshot, and outlived the guests. `e9cccf82` gave it that time. It is the wait that peers already have, so no timer is added. It begins when the member hears its peers, and not, as before, when a first mirror counts. |
+| One guest must have caught up, and not each | A lone guest's upstreams may be about to give it the lost blocks ([UP5](bugs/UP5-members-outrun-their-mirror.md)). But a guest whose pin is dead never catches up, and has shown all that it served. |
+| A list of which `restore-from` names nobody still holds | Operators who restore their members may well set up new mirrors too. |
+| Operators end the wait by deleting the list, and not by `risk-old-disks` | That gives true leave, so 40 free the rest, and there is no setting to undo. With `risk-old-disks` it takes 81. |
+| With no list, one mirror must name a store | A member that lists only relays, or whose proxy drops the header, would otherwise have no guard for ever, and never know. |
+| `status` gives only the hosts of mirrors | It is public, and a path or a user may be a secret. |
+
+**A wrong guess.** At first that ID was demanded before the first seal too. A chain whose members listed only relays then never began (measured). Nothing can have been forgotten by then, so any answer will do.
+
+## What tells a store from its copy
+The plan was a random number inside the store. But mirrors are restored from backups too, and the model forks if a restored one keeps its ID.
+
+| ID | what it misses |
+| --- | --- |
+| A random number in a file | Every copy. |
+| That, with the inode and birth of the folder, as [offices](copies-of-an-office.md) have | A backup that is unpacked into the same folder. |
+| With those of the file too | `cp -a` over the files, which writes in place, and `rsync`, which skips a file that has not changed. |
+| With the file's time of last change | Nothing more, but `chown -R` at a mount would then halt a restart of all. |
+| **An empty file that is renamed at each seal** | Chosen, with the places of file and folder. A backup brings a second name, and a store that has lost blocks is behind its name. |
+
+The rename is not synced, since the name may lag. A store of an earlier release has no such file, and gains one when it is opened.
+A snapshot of a whole disk keeps everything, and no rule can tell it from a reboot. A file system whose inodes change at each mount gives a new ID at each start, which is safe, but makes that mirror as useless as a relay (argued).
+
+## What it costs
+- **A guest that dies or is emptied with the members is awaited,** where one followed mirror used to end the wait. A hostile one can do the same. [That cannot be avoided](leave-to-vote.md#what-is-impossible), and the old rule forked there.
+- A chain that starts on time waits for all its mirrors, as [a late one](bugs/TP1-late-chain-waits-for-all-mirrors.md) did. To tell the two apart takes a clock.
+- A snapshot from before a member's first list is not guarded against emptied mirrors. `e9cccf82` guarded it, and halted new chains for that ([WA2](bugs/WA2-power-cut-before-any-block-is-followed.md)).
+- A member makes one request a block to each mirror. A mirror no longer asks each upstream once a second for its word.
+
+## What was run
+**The model** (`lab/model/guests.go`) has two mirrors, one snapshot, and any number of restarts, restores and lost stores. The members act as one. It found no fork in 749,620 states of three heights, or in 3,349,098 of four.
+Five weakened rules each fork: no ID, one guest for all, any mirror for a guest, listing with no leave, and voting before the block is taken. So do a restored mirror that keeps its ID, and a snapshot from before any list.
+
+**The simulation** (`TestGuests`) passed its first 16 schedules, with 128 crashes and 16 restores of all. Of its planted flaws, no ID forks at seed 6, one guest for all forks at seed 3, and a list that drops nobody halts at seed 2.
+Its mirrors are fed by the simulation, hold no rounds, and meet no handover.
+
+**The upgrade** from `e9cccf82` is `TestAnUpgradeToGuestsHaltsNothing`. Members first, the mirror first, and all at once each went on, as did a restart of all afterwards, and the way back.
+
+**Real processes**, on crowded cores, one run each. The first four rows have seven operators, laid out as the guide says, and the rest have four members and two mirrors.
+
+| fault | result |
+| --- | --- |
+| WA1: three members restart with the relays that they list | went on |
+| YG2: three operators in turn empty their only mirror, and restart | went on |
+| UP3: the mirrors stop 60 s before the members, and one never returns | went on |
+| All restart, and every mirror is emptied | None voted in 150 s. `status` named the mirrors, and said to delete the list. |
+| The same, and then one operator deletes the list, and 25 s later a second | It went on at once after the second. |
+| All restart, three blocks after a mirror died | went on after the 20 s |
+| Members and mirrors all go back to copies of their folders | none voted in 35 s |
+| Then one mirror gets its true folder back, and later the other | None voted in 35 s, and then it went on, with the same rounds. |
