@@ -111,6 +111,7 @@ type Run struct {
 type state struct {
 	lab         bool // it runs "tallylab member", and not the product
 	wired       bool // the script can spoil its links
+	unguarded   bool // it lists no mirror
 	adversary   string
 	down        bool
 	restarted   bool
@@ -211,6 +212,7 @@ func (c *Config) lookAhead(least time.Duration) error {
 
 func (r *Run) begin() {
 	r.readers.Go(func() { r.result.Saturated = watchMachine(r.reading) })
+	r.guard()
 	r.enlist()
 	if r.config.FewReaders {
 		r.shareUpstreams()

@@ -97,6 +97,34 @@ func (r *Run) sentPath(i int) string {
 
 func (r *Run) conditionsPath() string { return filepath.Join(r.Net.Dir, "conditions.json") }
 
+// RiskOldDisks has members list no mirror, so that nothing but their peers can help or stop them. It is for Setup.
+func (r *Run) RiskOldDisks(m Members) {
+	for _, i := range m {
+		r.states[i].unguarded = true
+	}
+}
+
+// unaided is for the setup of an attack that an honest mirror would spoil, by giving the blocks that colluders hide.
+func unaided(setup func(*Run)) func(*Run) {
+	return func(r *Run) {
+		setup(r)
+		r.RiskOldDisks(r.All())
+	}
+}
+
+// guard gives the other members the default guard against old disks, which a devnet does without.
+func (r *Run) guard() {
+	for i, p := range r.Net.Members {
+		if r.states[i].unguarded || len(r.Net.Mirrors) == 0 {
+			continue
+		}
+		p.Argv = slices.DeleteFunc(p.Argv, func(word string) bool { return word == "--risk-old-disks" })
+		for _, mirror := range r.Net.Mirrors {
+			p.Argv = append(p.Argv, "--restore-from", mirror.URL)
+		}
+	}
+}
+
 // enlist turns the command lines of lab-built members from the product's into the lab's.
 func (r *Run) enlist() {
 	var witnesses Members

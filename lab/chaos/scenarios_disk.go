@@ -40,7 +40,9 @@ var diskScenarios = []Scenario{
 		r.ExpectBlock(height, r.All())
 		r.ExpectVoting(r.Victims)
 	}},
-	{Name: "wipe-all", Summary: "every data folder is lost, and the chain goes on from pending/ alone", Play: func(r *Run) {
+	{Name: "wipe-all", Summary: "every data folder is lost, and the chain goes on from pending/ alone", Setup: func(r *Run) {
+		r.RiskOldDisks(r.All())
+	}, Play: func(r *Run) {
 		r.awaitRound(40) // so that there is a past to open again
 		restartAll(r, func() {
 			r.Kill(r.All())

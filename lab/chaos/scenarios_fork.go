@@ -13,12 +13,12 @@ var forkScenarios = []Scenario{
 	{
 		Name:    "amnesia-fork",
 		Summary: "f colluders, f that were cut off and a few rebuilt from their keys try an old height again",
-		Setup:   corruptLowest, Play: func(r *Run) { tryToFork(r, WithRecord) },
+		Setup:   unaided(corruptLowest), Play: func(r *Run) { tryToFork(r, WithRecord) },
 	},
 	{
 		Name:    "wiped-fork",
 		Summary: "the same, but the few have kept their signing records",
-		Setup:   corruptLowest, Play: func(r *Run) { tryToFork(r, DataOnly) },
+		Setup:   unaided(corruptLowest), Play: func(r *Run) { tryToFork(r, DataOnly) },
 	},
 }
 

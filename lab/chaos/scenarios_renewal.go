@@ -164,6 +164,7 @@ func stealKeys(r *Run) {
 		r.changes.spare = append(r.changes.spare, r.newMachine(r.Net.Members[i].Name+"-owner", r.changes.seats[i]))
 	}
 	r.Corrupt(r.Victims, "thieves")
+	r.RiskOldDisks(r.Victims) // so that any block which they get shows a link
 }
 
 func takeSeatsBack(r *Run) {

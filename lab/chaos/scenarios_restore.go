@@ -34,15 +34,11 @@ var restoreScenarios = []Scenario{
 	{
 		Name:    "restore-running",
 		Summary: "the same, but a few members start at once and restore as they run",
+		Setup:   func(r *Run) { r.RiskOldDisks(r.Others()) },
 		Play: func(r *Run) {
 			r.awaitRound(12)
 			r.awaitCopiedBlock()
-			loseEverywhere(r, DataOnly, func() {
-				for _, i := range r.Victims {
-					p := r.Net.Members[i]
-					p.Argv = append(p.Argv, "--restore-from", r.Net.Mirrors[0].URL)
-				}
-			})
+			loseEverywhere(r, DataOnly, func() {})
 		},
 	},
 }
