@@ -144,6 +144,7 @@ jobs_sim() {
 	schedules TestOldDisks $((5 * cores + 20))
 	schedules TestIntents $((5 * cores + 20))
 	schedules TestResumes $((3 * cores + 20))
+	schedules TestSlowDisks $((cores + 8))
 	schedules TestThieves $((cores / 2 + 2))
 	schedules TestGuard $((cores + 8))
 	for flaw in lab/sim/testdata/*.txtar; do

@@ -4,10 +4,14 @@ import (
 	"io/fs"
 
 	"golang.org/x/sys/unix"
+
+	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
 // Sync leaves out the file's times, which would cost a second write.
-func (f osFile) Sync() error {
+func (f osFile) Sync() error { return durable.Timed(f.Name(), f.syncData) }
+
+func (f osFile) syncData() error {
 	for {
 		err := unix.Fdatasync(int(f.Fd()))
 		if err == nil {

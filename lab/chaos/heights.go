@@ -73,13 +73,18 @@ func (r *Run) holds(i int, height uint64, prefix string) bool {
 	return len(files) > 0
 }
 
-// votesCast returns 1 if a member's last vote was a prevote at the height, 2 if a precommit, and else 0.
+// votesCast returns 2 if a member has precommitted at the height, 1 if it has only prevoted, and else 0.
+// A prevote is not saved in the record, but the engine writes its log out just before its first vote.
 func (r *Run) votesCast(i int, height uint64) int {
 	held, _ := signstate.Load(keyfolder.RecordPath(r.Net.Members[i].Keys)) // without one, it has cast none
-	if held.Last.Height != height || held.Last.Step == 0 {
-		return 0
+	log, err := os.Stat(filepath.Join(string(r.heights(i)), fmt.Sprint(height), heightdir.LogName))
+	switch {
+	case held.Last.Height == height && held.Last.Step == signstate.Precommit:
+		return 2
+	case held.Last.Height == height && err == nil && log.Size() > 0:
+		return 1
 	}
-	return int(held.Last.Step - signstate.Propose)
+	return 0
 }
 
 // lastDecision returns the height and the turn of the newest decision that a member knows.

@@ -11,6 +11,8 @@ import (
 //
 // It takes from that model that the witnesses of an intent and the answers that clear a member share an honest record. So a copy is
 // cleared unless an intent that has its q − 1 witnesses outdates it. Any intent that was ever drawn may get those at any time.
+//
+// The record reaches the disk when a mark is drawn, and otherwise at any time or never. Every restart loses the rest.
 
 // leaseRules is what a test may weaken.
 type leaseRules struct {
@@ -21,6 +23,7 @@ type leaseRules struct {
 	drawsAtOnce      bool // though the mark before is not witnessed
 	locksLeaveAtOnce bool
 	turnsNeedNoLease bool
+	marksNeedNoSave  bool
 
 	marks             uint8 // how many may be drawn, up to mostMarks
 	onlyCrashesHappen bool  // this is no weakening: without copies, the voter must never be stranded
@@ -59,13 +62,14 @@ type leaseProcess struct {
 }
 
 type leaseState struct {
-	record, copy leaseRecord
-	process      leaseProcess
-	marks        uint8            // how many have been drawn
-	numbers      [mostMarks]uint8 // by mark
-	witnessed    uint8            // a bit for each mark
-	left         [2*leasedTurns + 1]choice
-	conflict     bool
+	record     leaseRecord // in memory
+	disk, copy leaseRecord
+	process    leaseProcess
+	marks      uint8            // how many have been drawn
+	numbers    [mostMarks]uint8 // by mark
+	witnessed  uint8            // a bit for each mark
+	left       [2*leasedTurns + 1]choice
+	conflict   bool
 }
 
 func (s *leaseState) isWitnessed() bool { return s.witnessed>>s.record.mark&1 == 1 }
@@ -82,6 +86,7 @@ func (r leaseRules) clears(s *leaseState) bool {
 }
 
 func (r leaseRules) restart(s *leaseState) {
+	s.record = s.disk
 	s.process = leaseProcess{inherited: endOf(s.record.leased), drawn: r.keepsTheOldMark, drawnAt: s.record.last}
 	if r.inheritsNothing {
 		s.process.inherited = 0
@@ -97,10 +102,11 @@ func (r leaseRules) mayLeave(s *leaseState, at place, c choice) bool {
 func (r leaseRules) steps(s leaseState, next func(name string, happen func(*leaseState))) {
 	p, record := s.process, s.record
 	next("it restarts", r.restart)
+	next("its record is saved", func(s *leaseState) { s.disk = s.record })
 	if !r.onlyCrashesHappen {
-		next("its record is copied", func(s *leaseState) { s.copy = s.record })
-		next("it restarts with the copy, and its record is kept", func(s *leaseState) { s.record, s.copy = s.copy, s.record; r.restart(s) })
-		next("it restarts with the copy", func(s *leaseState) { s.record = s.copy; r.restart(s) })
+		next("its record is copied", func(s *leaseState) { s.copy = s.disk })
+		next("it restarts with the copy, and its record is kept", func(s *leaseState) { s.disk, s.copy = s.copy, s.disk; r.restart(s) })
+		next("it restarts with the copy", func(s *leaseState) { s.disk = s.copy; r.restart(s) })
 	}
 	for mark := range s.marks {
 		next("an intent is witnessed", func(s *leaseState) { s.witnessed |= 1 << mark })
@@ -118,6 +124,9 @@ func (r leaseRules) steps(s leaseState, next func(name string, happen func(*leas
 				s.numbers[s.marks] = s.numbers[record.mark] + 1
 				s.record.mark, s.record.leased, s.marks = s.marks, turn, s.marks+1
 				s.process.drawn, s.process.drawnAt = true, record.last
+				if !r.marksNeedNoSave {
+					s.disk = s.record
+				}
 			})
 		}
 	}
@@ -163,6 +172,11 @@ func (r leaseRules) failure(s leaseState) string {
 	}
 	if r.onlyCrashesHappen && !r.clears(&s) {
 		return "a sound record is not cleared"
+	}
+	for at := s.disk.last + 1; r.onlyCrashesHappen && int(at) < len(s.left); at++ {
+		if s.left[at] != 0 && (at.turn() > s.disk.leased || at.isPrecommit() && s.left[at] == forBlock) {
+			return "a ballot has left that would prove a sound record stale"
+		}
 	}
 	return ""
 }

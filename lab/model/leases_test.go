@@ -39,6 +39,7 @@ func TestEachWeakenedRuleForLeasesIsCaught(t *testing.T) {
 		"a mark is drawn before the last is answered": {drawsAtOnce: true, marks: mostMarks},
 		"a lock needs no witnesses":                   {locksLeaveAtOnce: true},
 		"a turn needs no lease":                       {turnsNeedNoLease: true},
+		"an intent is told before it is saved":        {marksNeedNoSave: true, onlyCrashesHappen: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if r.marks = max(r.marks, 3); r.marks > 3 {

@@ -160,8 +160,9 @@ func (s *simulation) checkBallot(p *process, b wire.Ballot) {
 		s.result.Counts["proposals after turn 0"]++
 	}
 	// The record is gone if it has been proved stale in this very instant.
-	if err == nil && b.After(r.Last) {
-		s.fail(unsaved, "%v sent a vote at %+v that its record lacks", p, b.Position)
+	locks := b.Step == signstate.Precommit && b.Block != wire.BlockID{}
+	if leased := b.Height == r.Last.Height && b.Turn <= r.Leased; err == nil && b.After(r.Last) && (locks || !leased) {
+		s.fail(unsaved, "%v sent a vote at %+v that its record neither holds nor leases", p, b.Position)
 	}
 }
 

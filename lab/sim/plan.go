@@ -24,6 +24,7 @@ type plan struct {
 	changing bool
 	// keepsOldRecords means that an old record may stay in place though nobody can prove it old.
 	keepsOldRecords bool
+	slowDisks       bool // until the faults end
 }
 
 // A script is a way of choosing faults. See faults.go.
@@ -65,6 +66,8 @@ const Changing = 1 << 32
 func newPlan(seed uint64) plan {
 	r := rand.New(rand.NewPCG(seed, 0))
 	switch {
+	case seed >= SlowDisks:
+		return newSlowDisksPlan(seed, r)
 	case seed >= Guarded:
 		return newGuardedPlan(seed, r)
 	case seed >= Upgrades:

@@ -15,6 +15,7 @@
 //	intents.go    the scripts in which a member must find out whether it has voted
 //	resumes.go    the scripts in which operators replace a block, and change no value or handover
 //	upgrades.go   the script in which the members change their protocol
+//	slowdisks.go  the schedules in which syncs take seconds
 //	harm.go       what a fault does to a disk
 //	recovery.go   what operators do afterwards, and what must then follow
 //	check.go      what must hold at every moment
@@ -30,6 +31,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -98,10 +100,12 @@ type simulation struct {
 	machines []*machine
 	lineage  *spec.Chain // as far as any member knows it
 	// deciding is the committee of the first height that no honest member holds.
-	deciding  *spec.Committee
-	honest    []*machine // in that committee
-	colluders int        // likewise
-	guarded   bool       // members that start from now on have the guard against old disks
+	deciding     *spec.Committee
+	honest       []*machine // in that committee
+	colluders    int        // likewise
+	guarded      bool       // members that start from now on have the guard against old disks
+	slow         []*machine
+	disksAreFast atomic.Bool // even theirs
 	operators
 	organisers
 	network
@@ -190,7 +194,12 @@ func (s *simulation) runScript() {
 		}
 	}()
 	s.startAll()
+	if s.slowDisks {
+		s.slowDown()
+	}
 	switch s.script {
+	case needsSlow:
+		s.needsSlowFaults()
 	case covered:
 		s.coveredFaults()
 	case wild:
@@ -240,6 +249,7 @@ func (s *simulation) runScript() {
 	case sleeper:
 		s.sleeperFaults()
 	}
+	s.disksAreFast.Store(true)
 	s.endFaults()
 	s.awaitRecovery()
 	s.oweClaim()

@@ -139,11 +139,8 @@ func (h *height) finish(c *certifying) error {
 	for i, set := range c.block.Sets {
 		shares = append(shares, &spec.EncryptedShares{Epoch: h.epoch(i), Commitments: set.Commitments, Encrypted: set.Shares})
 	}
-	if err := h.History.PutShares(shares...); err != nil {
+	if err := h.History.PutContents(h.number, h.tip.record(c.block), shares...); err != nil {
 		return fmt.Errorf("storing height %d: %w", h.number, err)
-	}
-	if err := h.History.PutClaims(h.number, h.tip.record(c.block)); err != nil {
-		return fmt.Errorf("storing the claims of height %d: %w", h.number, err)
 	}
 	if err := h.handOver(c); err != nil {
 		return fmt.Errorf("handing over at height %d: %w", h.number, err)

@@ -2,8 +2,8 @@
 // folder for each: the blocks that a member vouched for, the vouchers that it
 // holds, and the consensus engine's log.
 //
-// Durability: a file is on the disk when Put returns. Any file may still be lost
-// or damaged. It then reads as absent, which costs time and never safety.
+// Durability: a file is on the disk when Put returns, and after Jot only when the system gets round to it.
+// Any file may still be lost or damaged. It then reads as absent, which costs time and never safety.
 // One that cannot be read gives an error, since it may hold the last copy of a decided block.
 package heightdir
 
@@ -15,6 +15,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
@@ -29,17 +31,36 @@ func (d Dir) folder(height uint64) string {
 	return filepath.Join(string(d), strconv.FormatUint(height, 10))
 }
 
-// Path makes a height's folder, and returns the path of a file in it.
+// Path makes a height's folder, and returns the path of a file in it. The folder is synced, since it tells a
+// resume that its member has reached that height.
 func (d Dir) Path(height uint64, name string) (string, error) {
 	return filepath.Join(d.folder(height), name), durable.MkdirAll(d.folder(height))
 }
 
-// Put saves a file with its checksum.
-func (d Dir) Put(height uint64, name string, data []byte) error {
+// Jot writes a file with its checksum, and does not sync it.
+func (d Dir) Jot(height uint64, name string, data []byte) error {
 	path, err := d.Path(height, name)
 	if err == nil {
-		err = durable.Save(path, data)
+		err = durable.Jot(path, data)
 	}
+	return saving(height, err)
+}
+
+// Put saves a file with its checksum, and the height's seed with it. All their syncs share one wait.
+func (d Dir) Put(height uint64, name string, data []byte) error {
+	if err := d.Jot(height, name, data); err != nil {
+		return err
+	}
+	folder := d.folder(height)
+	var syncs errgroup.Group
+	for _, path := range []string{filepath.Join(folder, name), folder} {
+		syncs.Go(func() error { return durable.SyncPath(path) })
+	}
+	syncs.Go(func() error { return durable.FlushOne(filepath.Join(folder, SeedName)) })
+	return saving(height, syncs.Wait())
+}
+
+func saving(height uint64, err error) error {
 	if err != nil {
 		return fmt.Errorf("saving the work on height %d: %w", height, err)
 	}
@@ -54,6 +75,9 @@ func (d Dir) Get(height uint64, name string) ([]byte, error) {
 	}
 	return data, err
 }
+
+// SeedName holds what shuffles the members.
+const SeedName = "seed"
 
 // LogName is the engine's log, which the engine writes in a format of its own.
 const LogName = "log"

@@ -1,6 +1,9 @@
 package order
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // hungAfter is how long a change of the record may last before the member says that it does not vote.
 const hungAfter = 5 * time.Second
@@ -9,7 +12,7 @@ const hungAfter = 5 * time.Second
 // for the disk.
 type signerGlance struct {
 	signerState
-	busySince time.Time // zero unless a change is under way
+	busySince time.Time // zero unless a change or a write is under way
 }
 
 func (g signerGlance) hangs() bool {
@@ -19,7 +22,7 @@ func (g signerGlance) hangs() bool {
 // lock begins a change of what is held, and unlock ends it.
 func (s *signer) lock() {
 	s.mu.Lock()
-	s.posted.Store(&signerGlance{s.held, time.Now()})
+	s.posted.Store(&signerGlance{s.held, cmp.Or(s.writer.began, time.Now())})
 }
 
 func (s *signer) unlock() {
@@ -27,6 +30,6 @@ func (s *signer) unlock() {
 	s.mu.Unlock()
 }
 
-func (s *signer) post() { s.posted.Store(&signerGlance{signerState: s.held}) }
+func (s *signer) post() { s.posted.Store(&signerGlance{s.held, s.writer.began}) }
 
 func (s *signer) glance() signerGlance { return *s.posted.Load() }

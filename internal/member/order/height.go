@@ -88,6 +88,11 @@ func (s *Service) enter(number uint64) (*height, error) {
 	h.bundles = s.newBundles()
 	h.voter = &voter{height: h, nothing: map[uint32]map[uint16]bool{}}
 	saved, err := s.Heights.All(number, valuePrefix)
+	for _, q := range []*wire.Quorum{s.commit, s.signer.state().polka(number)} {
+		if q != nil && len(q.Votes) > 0 && q.Votes[0].Height == number && len(q.Value) > 0 {
+			saved = append(saved, q.Value)
+		}
+	}
 	for _, value := range saved {
 		if s.app.CheckValue(number, value) == nil {
 			h.keep(value)
@@ -184,7 +189,7 @@ func (h *height) saveEnginesDecision() error {
 	if id, _ := h.engine.majority(turn, signstate.Precommit); h.named(id) == nil {
 		return nil // a repair will bring it
 	}
-	return h.putCommit(h.engine.votes(turn, signstate.Precommit))
+	return h.putCommit(h.quorum(turn, signstate.Precommit))
 }
 
 // startIfReady starts the engine only with a valid value. Members that have lost

@@ -32,6 +32,11 @@ type intents struct {
 	gathered  time.Time      // when the first of the unsaved has waited long enough for more
 	rested    time.Time      // when the pause after the last write ends
 	told      delay.Pacer
+
+	saving   []heardIntent // those that the writer has
+	change   uint64        // of the record, which holds them
+	handedAt time.Time
+	withOwn  bool // they share the write that begins the height, which no pause follows
 }
 
 // A heardIntent came from its owner, or from a carrier (see [errands]).
@@ -41,6 +46,11 @@ type heardIntent struct {
 }
 
 func (in heardIntent) isCarried() bool { return in.from != int(in.Member) }
+
+// isLike reports whether two came from one peer in the same way.
+func (in heardIntent) isLike(other heardIntent) bool {
+	return other.from == in.from && other.isCarried() == in.isCarried()
+}
 
 // IntentDigest returns what a member signs before it votes at a height.
 func IntentDigest(c *spec.Committee, height uint64) []byte {
@@ -64,11 +74,10 @@ func (h *height) receiveIntent(from int, m *wire.Intent) error {
 
 // hearIntent lets each peer have two intents waiting: its latest, and one that it carries.
 func (h *height) hearIntent(in heardIntent) {
-	alike := func(other heardIntent) bool { return other.from == in.from && other.isCarried() == in.isCarried() }
 	overtook := func(other heardIntent) bool {
-		return alike(other) && other.Member == in.Member && other.Mark.Number > in.Mark.Number
+		return in.isLike(other) && other.Member == in.Member && other.Mark.Number > in.Mark.Number
 	}
-	if h.value == nil || slices.ContainsFunc(h.intents.unsaved, overtook) {
+	if h.value == nil || slices.ContainsFunc(h.intents.unsaved, overtook) || slices.Contains(h.intents.saving, in) {
 		return
 	}
 	if len(h.intents.unsaved) == 0 {
@@ -78,27 +87,51 @@ func (h *height) hearIntent(in heardIntent) {
 		}
 		h.intents.gathered = time.Now().Add(wait)
 	}
-	h.intents.unsaved = append(slices.DeleteFunc(h.intents.unsaved, alike), in)
+	h.intents.unsaved = append(slices.DeleteFunc(h.intents.unsaved, in.isLike), in)
 }
 
-// saveIntents answers the others' intents once they are in the record. With `own`, that also begins the height.
+// saveIntents puts the others' intents in the record. With `own`, that also begins the height.
 func (h *height) saveIntents(own bool) error {
-	heard := h.intents.unsaved
+	in := &h.intents
 	var intents []signstate.Intent
-	for _, in := range heard {
-		intents = append(intents, in.Intent)
+	for _, heard := range in.unsaved {
+		intents = append(intents, heard.Intent)
+		in.saving = append(slices.DeleteFunc(in.saving, heard.isLike), heard)
 	}
-	if err := h.signer.witness(h.number, intents, own); err != nil {
-		return err
+	err := h.signer.witness(h.number, intents, own)
+	in.unsaved, in.change, in.handedAt, in.withOwn = nil, h.signer.state().changes, time.Now(), own
+	return err
+}
+
+// answerIntents answers the others' intents once they are on the disk.
+func (h *height) answerIntents() {
+	in := &h.intents
+	if len(in.saving) == 0 || h.signer.state().saved < in.change {
+		return
 	}
-	h.intents.unsaved = nil
-	for _, in := range heard {
-		if in.isCarried() {
-			h.testify(in)
+	for _, heard := range in.saving {
+		if heard.isCarried() {
+			h.testify(heard)
 		}
 	}
-	h.post.answer(slices.DeleteFunc(heard, heardIntent.isCarried))
-	return nil
+	h.post.answer(slices.DeleteFunc(in.saving, heardIntent.isCarried))
+	in.saving = nil
+	if !in.withOwn {
+		in.rested = time.Now().Add(h.pauseAfter(time.Since(in.handedAt)))
+	}
+}
+
+// pauseAfter says how long others' intents wait after a write for them, so that they share a few. Colluders can send
+// theirs one by one, and the member's own writes would wait behind those. So the pause is longer on a slow disk.
+// It has a limit, since the process may have been paused in that write.
+func (s *Service) pauseAfter(write time.Duration) time.Duration {
+	return min(max(3*write, s.schedule.Hop()/8), 3*s.schedule.Hop())
+}
+
+// awaitsSave reports whether there are intents for the writer, and it has not begun to write others.
+func (h *height) awaitsSave() bool {
+	in := &h.intents
+	return len(in.unsaved) > 0 && (len(in.saving) == 0 || h.signer.state().taken < in.change)
 }
 
 // nextSave returns when the intents that wait are to be saved.
@@ -110,30 +143,21 @@ func (h *height) nextSave() time.Time {
 	return in.rested
 }
 
-// pauseAfter says how long others' intents wait after a write for them, so that they share a few. A member hears
-// nothing while it writes, and colluders can send theirs one by one. So the pause is longer on a slow disk, and
-// leaves the member three quarters of its time. It has a limit, since the process may have been paused in that write.
-func (s *Service) pauseAfter(write time.Duration) time.Duration {
-	return min(max(3*write, s.schedule.Hop()/8), 3*s.schedule.Hop())
-}
-
 // exchangeIntents saves and answers the others' intents, and tells of this member's until it has its witnesses.
 func (h *height) exchangeIntents() error {
-	in, held, now := &h.intents, h.signer.state(), time.Now()
+	held, now := h.signer.state(), time.Now()
 	open := h.value != nil && h.order != nil && h.decision() == nil && !h.isSealed()
 	votes := open && held.mayBegin(h.number)
 	begins := votes && held.Last.Height < h.number
 	if begins && !held.exists {
 		h.Log.Info("voting from memory, since the others show that this member had not begun to vote", "height", h.number)
 	}
-	if begins || (len(in.unsaved) > 0 && !now.Before(h.nextSave())) {
+	if begins || (h.awaitsSave() && !now.Before(h.nextSave())) {
 		if err := h.saveIntents(begins); err != nil {
 			return err
 		}
-		if !begins {
-			in.rested = time.Now().Add(h.pauseAfter(time.Since(now)))
-		}
 	}
+	h.answerIntents()
 	if !votes {
 		return nil
 	}
@@ -143,6 +167,9 @@ func (h *height) exchangeIntents() error {
 // seekWitnesses tells of this member's newest intent until q − 1 others hold it, and then of the next if one is needed.
 func (h *height) seekWitnesses() error {
 	in := &h.intents
+	if !h.signer.state().isMarkSaved() {
+		return nil
+	}
 	if in.mark == h.signer.state().Mark && len(in.witnesses) >= h.Committee.Quorum()-1 {
 		h.signer.markWitnessed()
 	}
@@ -152,6 +179,9 @@ func (h *height) seekWitnesses() error {
 	held := h.signer.state()
 	if in.mark != held.Mark {
 		in.mark, in.witnesses, in.told = held.Mark, map[int]bool{}, delay.Pacer{}
+	}
+	if !held.isMarkSaved() {
+		return nil // after a crash, that intent would prove the record stale
 	}
 	first := in.told == delay.Pacer{}
 	if !first && h.post.awaitsAnswers() {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
@@ -24,6 +25,16 @@ import (
 // Those contradict nothing, and end the turns even with f members down. The process first draws a mark of its own, so
 // that a record with a lock that never left is stale from then on. And a mark is drawn only once the one before is
 // witnessed. Otherwise a copy that nobody had heard from could count higher than the one that has voted.
+//
+// So the record is saved only when a mark is drawn, and no ballot but a lock waits for any disk. A lock waits while no
+// timeout runs. That is why a slow disk fails no turn, if the lease keeps ahead of the turns.
+
+const (
+	// hopsPerLead is a little less than a turn takes whose proposer is silent.
+	hopsPerLead = 8
+	// longestLead bounds what a restart costs, since it leaves a member unable to vote for a block in the leased turns.
+	longestLead = 4
+)
 
 // errWithheld is a ballot that is in the record, and that [signer.release] will give out.
 var errWithheld = errors.New("the ballot waits for witnesses")
@@ -33,6 +44,8 @@ type lease struct {
 	drawn     bool               // the record's mark is this process's own
 	witnessed bool               // q − 1 others have told this process that they hold it
 	drawnAt   signstate.Position // the record's last ballot at that time
+	since     time.Time          // when it was drawn
+	change    uint64             // which must be saved before anybody is told of it
 
 	turns    uint32             // ballots of so many turns may leave
 	locks    signstate.Position // and precommits for a block through this one
@@ -60,16 +73,38 @@ func (h signerState) castVote() (wire.Vote, bool) {
 // neededTurn is the last that the member should lease. It asks for the next while it waits for the others' precommits.
 func (h signerState) neededTurn() uint32 {
 	if h.Last.Step == signstate.Precommit {
-		return max(h.Leased, h.Last.Turn+1)
+		return h.Last.Turn + 1
 	}
-	return max(h.Leased, h.Last.Turn)
+	return h.Last.Turn
 }
+
+// lead is how many turns pass while an intent waits for the disks of a quorum. Colluders cannot make that longer than
+// the honest members do. One long wait may have been a pause or a split, so it takes two. A height's first turn has no
+// lead, since a lock would have to wait for that intent too.
+func (s *signer) lead() uint32 {
+	if s.held.neededTurn() == 0 || s.hop == 0 {
+		return 0
+	}
+	return uint32(min(slices.Min(s.held.witnessing[:])/(hopsPerLead*s.hop), longestLead))
+}
+
+// excuses reports whether a ballot of this member's may have left with no write to the record.
+func (h signerState) excuses(b wire.Ballot) bool {
+	return b.Height == h.Last.Height && b.Turn <= h.Leased && !locks(b)
+}
+
+func (h signerState) isMarkSaved() bool { return h.saved >= h.lease.change }
+
+func (s *signer) noteDrawn() { s.held.lease.since, s.held.lease.change = time.Now(), s.held.changes }
 
 // markWitnessed follows q − 1 answers to the record's newest intent.
 func (s *signer) markWitnessed() {
 	s.lock()
 	defer s.unlock()
 	l := &s.held.lease
+	if l.drawn && !l.witnessed {
+		s.held.witnessing = [2]time.Duration{time.Since(l.since), s.held.witnessing[0]}
+	}
 	l.witnessed = true
 	if l.drawn {
 		l.turns, l.locks = s.held.Leased+1, l.drawnAt
@@ -82,12 +117,14 @@ func (s *signer) renewIntent() error {
 	defer s.unlock()
 	h := &s.held
 	lock, locked := recorded(h.Lock)
-	enough := h.lease.drawn && h.neededTurn() == h.Leased && (!locked || h.mayLeave(lock.Ballot))
+	needed, lead := h.neededTurn(), s.lead()
+	enough := h.lease.drawn && needed+lead <= h.Leased && (!locked || h.mayLeave(lock.Ballot))
 	if h.lease.witnessed && !enough {
-		h.Mark.Number, h.Leased = h.Mark.Number+1, h.neededTurn()
+		h.Mark.Number, h.Leased = h.Mark.Number+1, max(h.Leased, needed+2*lead)
 		rand.Read(h.Mark.Nonce[:])
 		h.lease.drawn, h.lease.witnessed, h.lease.drawnAt = true, false, h.Last
-		s.save()
+		s.saveSoon()
+		s.noteDrawn()
 	}
 	return h.failed
 }

@@ -38,6 +38,7 @@ func (s *signer) signForABlock(turn uint32, step signstate.Step) (wire.Vote, err
 // renewedOnDisk lets the signer renew its intent, and returns what another process would find.
 func (s *signer) renewedOnDisk() signstate.Record {
 	chaintest.Must(0, s.renewIntent())
+	s.flush()
 	return chaintest.Must(signstate.Load(s.path))
 }
 

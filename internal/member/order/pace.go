@@ -38,7 +38,7 @@ func (s *Service) sleep() time.Duration {
 	if s.signer.state().trusted() && (h.value == nil || h.order == nil || h.reported) {
 		wait = offpeak.UntilBeat(s.Committee.Params, time.Now(), offpeak.Beat)
 	}
-	if len(h.intents.unsaved) > 0 {
+	if h.awaitsSave() {
 		wait = min(wait, time.Until(h.nextSave()))
 	}
 	if len(h.sorter.parcels) > 0 {

@@ -161,7 +161,7 @@ func (h *height) receiveCommit(from int, q *wire.Quorum) error {
 		return err
 	}
 	h.reported = false
-	return h.putCommit(&wire.Quorum{Votes: q.Votes})
+	return h.putCommit(&wire.Quorum{Votes: q.Votes, Value: h.named(id)})
 }
 
 // takeQuorum takes votes of any turn: honest members have been there.

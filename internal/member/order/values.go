@@ -42,16 +42,15 @@ func (h *height) keep(value []byte) *validValue {
 	return v
 }
 
-// learn keeps a value if it is valid. It is then on the disk before any vote
-// for it, so that members who are locked on it can always propose it again. Its sender
-// does not pay for the write: only the first value is kept, and those that a turn's proposal or a quorum names.
+// learn keeps a value if it is valid. Its file needs no sync, since a lock and a decision are saved with their values.
+// Its sender does not pay for the write: only the first value is kept, and those that a proposal or a quorum names.
 func (h *height) learn(value []byte) error {
 	if h.app.CheckValue(h.number, value) != nil {
 		return nil
 	}
 	v := h.keep(value)
 	name := fmt.Sprintf("%s%x", valuePrefix, v.id.Name)
-	return h.messages.Excuse(func() error { return h.Heights.Put(h.number, name, value) })
+	return h.messages.Excuse(func() error { return h.Heights.Jot(h.number, name, value) })
 }
 
 // learnNamed is learn for a value that is wanted only if it is the one named.

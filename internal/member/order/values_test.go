@@ -21,7 +21,7 @@ func TestNoSenderPaysForTheWriteOfAValueOrADecision(t *testing.T) {
 		committee := chaintest.New(1, 4, spec.Params{}).Chain.Committee(0)
 		s := &Service{
 			Config:    Config{Committee: committee, Heights: heightdir.Dir(t.TempDir())},
-			committee: NewCommittee(committee), messages: inbox.New(account.Agreement), app: new(member),
+			committee: NewCommittee(committee), messages: inbox.New(account.Agreement), app: new(member), signer: new(signer),
 		}
 		chaintest.Must(0, write(chaintest.Must(s.enter(1))))
 		if reflect.ValueOf(s.messages).Elem().FieldByName("excused").IsZero() {

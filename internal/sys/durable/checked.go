@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io/fs"
+	"os"
 	"slices"
 	"syscall"
 )
@@ -31,6 +32,21 @@ func UnlessDamage(err error) error {
 
 // Save is [Replace] for a private file that [Load] will check.
 func Save(path string, data []byte) error { return Replace(path, AddChecksum(data), 0o600) }
+
+// Jot is [Save] with no sync, so a power cut may leave the file lost. It is for a name whose contents never change.
+// A file that is there already may be on the disk, and must stay there, so that is replaced as Save does.
+func Jot(path string, data []byte) error {
+	if isTaken(path) {
+		return Save(path, data)
+	}
+	file, temp := AddChecksum(data), path+".tmp"
+	_ = os.Remove(temp) // one that a crash left behind may be too damaged to open
+	if err := os.WriteFile(temp, file, 0o600); err != nil {
+		_ = os.Remove(temp)
+		return err
+	}
+	return os.Rename(temp, path)
+}
 
 // Load returns what [Save] was given. It fails with [ErrLost], or as [Read] does.
 func Load(path string) ([]byte, error) {

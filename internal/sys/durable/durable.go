@@ -49,7 +49,7 @@ func Rename(from, to string) error {
 	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(to))
+	return SyncPath(filepath.Dir(to))
 }
 
 // Create writes a new file. It fails with [fs.ErrExist] rather than overwrite.
@@ -58,14 +58,14 @@ func Create(path string, data []byte, perm fs.FileMode) error {
 	if err := write(path, bytes.NewReader(data), os.O_EXCL, perm); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return SyncPath(filepath.Dir(path))
 }
 
 // CreateWhole is [Create], but a crash leaves the whole file or none,
 // if the file system has hard links or can rename a file without replacing another.
 func CreateWhole(path string, data []byte, perm fs.FileMode) error {
 	if err := writeUnnamed(path, data, perm); err == nil {
-		return syncDir(filepath.Dir(path))
+		return SyncPath(filepath.Dir(path))
 	}
 	temp := filepath.Join(filepath.Dir(path), ".tmp-"+rand.Text())
 	defer os.Remove(temp)
@@ -73,7 +73,7 @@ func CreateWhole(path string, data []byte, perm fs.FileMode) error {
 	if err != nil || (renameNew(temp, path) != nil && os.Link(temp, path) != nil) {
 		return Create(path, data, perm) // which fails in the same way, unless the file system can do neither
 	}
-	return syncDir(filepath.Dir(path))
+	return SyncPath(filepath.Dir(path))
 }
 
 // CreateSecret is [Create] for a private file, which it never puts under another name. A crash
@@ -82,7 +82,7 @@ func CreateSecret(path string, data []byte) error {
 	if err := writeUnnamed(path, data, 0o600); err != nil {
 		return Create(path, data, 0o600) // which fails in the same way, unless only unnamed files were refused
 	}
-	return syncDir(filepath.Dir(path))
+	return SyncPath(filepath.Dir(path))
 }
 
 // MkdirAll makes a private folder and its parents, and syncs their names.
@@ -99,7 +99,7 @@ func MkdirAll(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncDir(parent)
+	return SyncPath(parent)
 }
 
 // Flush syncs a file or a folder, and every folder above it. Call it before acting on what another process
@@ -131,7 +131,7 @@ func syncIfSound(path string) error {
 	if err != nil {
 		return UnlessDamage(err)
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(Sync(f), f.Close())
 }
 
 // Erase removes a file that holds a secret, having first written over it. A disk or a file system
@@ -142,7 +142,7 @@ func Erase(path string) error {
 	if err == nil {
 		defer f.Close()
 	}
-	if err := errors.Join(os.Remove(path), syncDir(filepath.Dir(path))); err != nil || f == nil {
+	if err := errors.Join(os.Remove(path), SyncPath(filepath.Dir(path))); err != nil || f == nil {
 		return err
 	}
 	size, err := f.Seek(0, io.SeekEnd)
@@ -150,7 +150,7 @@ func Erase(path string) error {
 		return err
 	}
 	_, err = f.WriteAt(make([]byte, size), 0)
-	return errors.Join(err, f.Sync())
+	return errors.Join(err, Sync(f))
 }
 
 func write(path string, content io.WriterTo, flag int, perm fs.FileMode) error {
@@ -160,7 +160,7 @@ func write(path string, content io.WriterTo, flag int, perm fs.FileMode) error {
 	}
 	_, err = content.WriteTo(f)
 	if err == nil {
-		err = f.Sync()
+		err = Sync(f)
 	}
 	err = errors.Join(err, f.Close())
 	if err != nil {
@@ -169,10 +169,11 @@ func write(path string, content io.WriterTo, flag int, perm fs.FileMode) error {
 	return err
 }
 
-func syncDir(path string) error {
+// SyncPath syncs a file or a folder, which must be there.
+func SyncPath(path string) error {
 	d, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.Sync(), d.Close())
+	return errors.Join(Sync(d), d.Close())
 }
