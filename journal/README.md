@@ -22,6 +22,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [A shorter lookahead](shorter-lookahead.md), and the schedule of up to 1,000 members
 - [Which consensus engine](consensus-engine.md) (version 2)
 - [The record holds the lock](signing-record.md) (partly replaced)
+- [Slow disks](slow-disks.md): no sync in the timed steps of a vote
 - [How a member that has lost its record votes again](lost-records.md) (version 2)
 - [Peers give a restarted member leave to vote](leave-to-vote.md): the guard against old disks
 - [Why the members' rules hold](why-the-rules-hold.md): the arguments for the protocol page

@@ -1,6 +1,6 @@
 # The record holds the lock
 
-*The lock is still in the record. The rule for a lost record below was unsafe, and [has been replaced](lost-records.md).*
+*The lock is still in the record. The rule for a lost record below was unsafe, and [has been replaced](lost-records.md). Only locks are [still saved before they leave](slow-disks.md).*
 
 ## The problem
 CometBFT's guard against double signing is the last height, turn and step. Its lock, the block to which a

@@ -111,6 +111,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not vote"
 
+      - alert: TallyglassMemberNotVoting
+        expr: tallyglass_member_votes == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.member }} is up, and cannot vote"
+
       # A third of the members, if they are dead, fail half a turn for each block.
       - alert: TallyglassTurnsFailing
         expr: increase(tallyglass_failed_turns_total[1h]) / clamp_min(delta(tallyglass_certified_height[1h]), 20) > 1
@@ -146,6 +153,20 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The {{ $labels.folder }} disk of {{ $labels.instance }} is nearly full"
+
+      - alert: TallyglassDiskSlow
+        expr: tallyglass_disk_sync_seconds > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A sync takes {{ $value | humanizeDuration }} on the {{ $labels.folder }} disk of {{ $labels.instance }}"
+
+      - alert: TallyglassMemberDiskSlow
+        expr: tallyglass_member_slow_sync_seconds > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A sync takes {{ $value | humanizeDuration }} at {{ $labels.member }}"
 
       # Not increase(), which would miss damage that was found before the first scrape.
       - alert: TallyglassStoreDamaged

@@ -213,6 +213,30 @@ tests:
         exp_alerts:
           - {exp_labels: {instance: bad, job: tallyglass-member, severity: page}, exp_annotations: {summary: bad does not answer}}
 
+  - name: slow disks, and members that cannot vote
+    interval: 1m
+    input_series:
+      - {series: 'tallyglass_disk_sync_seconds{instance="bad", folder="keys"}', values: 2x20}
+      - {series: 'tallyglass_disk_sync_seconds{instance="bad", folder="data"}', values: 0.01x20}
+      - {series: 'tallyglass_member_slow_sync_seconds{instance="a", member="slow"}', values: 0.5x20}
+      - {series: 'tallyglass_member_slow_sync_seconds{instance="a", member="mended"}', values: 0.5x9 0x10}
+      - {series: 'tallyglass_member_votes{instance="a", member="mute"}', values: 0x20}
+      - {series: 'tallyglass_member_votes{instance="a", member="rejoining"}', values: 1x12 0x7}
+    alert_rule_test:
+      - alertname: TallyglassDiskSlow
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: bad, folder: keys, severity: ticket}
+            exp_annotations: {summary: A sync takes 2s on the keys disk of bad}
+      - alertname: TallyglassMemberDiskSlow
+        eval_time: 16m
+        exp_alerts:
+          - {exp_labels: {instance: a, member: slow, severity: ticket}, exp_annotations: {summary: A sync takes 500ms at slow}}
+      - alertname: TallyglassMemberNotVoting
+        eval_time: 16m
+        exp_alerts:
+          - {exp_labels: {instance: a, member: mute, severity: ticket}, exp_annotations: {summary: "mute is up, and cannot vote"}}
+
   - name: damage
     interval: 5m
     input_series:

@@ -1,8 +1,12 @@
 package member
 
 import (
+	"path/filepath"
+
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
 // Condition is what this member tells the others' status of itself. It must not block.
@@ -18,8 +22,16 @@ func (s *Services) Condition() wire.Condition {
 		HasRecord:     a != nil && a.order.HasRecord(),
 		Votes:         s.voting(),
 		Resumed:       a != nil && a.order.MayVoteAgain(certified+1),
+		SyncMS:        s.slowSyncMS(),
 		Stance:        s.upgrades.Stance(), // read after the height, so that it has any switch of that block
 	}
+}
+
+func (s *Services) slowSyncMS() uint32 {
+	if took := max(durable.SyncTime(filepath.Dir(s.Record)), durable.SyncTime(s.Dir)); took > status.SlowSync {
+		return uint32(took.Milliseconds())
+	}
+	return 0
 }
 
 func (s *Services) voting() bool {

@@ -31,6 +31,8 @@ const (
 	// ListenTicks is for how many seconds of its own running a server listens before it
 	// raises an alarm. That is long enough for links to come up and for news to arrive.
 	ListenTicks = 6
+	// SlowSync is the longest that a sound disk usually takes for a sync.
+	SlowSync = 250 * time.Millisecond
 )
 
 // HaltAfter returns for how long no round must have come, for that to be a halt. It is longer
@@ -165,11 +167,18 @@ type Claims struct {
 	HasRecord     bool   `json:"has_record"`
 	Votes         bool   `json:"votes"`
 	Resumed       bool   `json:"resumed"`
+	SyncMS        uint32 `json:"slow_sync_ms,omitempty"` // zero unless a sync takes longer than [SlowSync]
 	version.Stance
 }
 
 // TakesPart reports whether a member counts towards the margin.
 func (m Member) TakesPart() bool { return m.State == OK || m.State == Fetching }
+
+// HasSlowDisk reports whether a member says so. It counts towards the margin all the same.
+func (m Member) HasSlowDisk() bool { return m.Says != nil && m.Says.SyncMS > 0 }
+
+// CannotVote reports whether a member is there, and says that it does not vote.
+func (m Member) CannotVote() bool { return m.Present() && !m.Says.Votes }
 
 // NotAnswering is the Detail of a Silent member from which nothing comes at all.
 const NotAnswering = "it does not answer"

@@ -54,6 +54,12 @@ func (r Report) writeView(w io.Writer) {
 	if fetching := len(r.Names(Member.TakesPart)) - r.complete(); fetching > 0 {
 		fmt.Fprintf(w, "the past\theld in full by %d of those, while %d fetch it\n", r.complete(), fetching)
 	}
+	if slow := r.Names(Member.HasSlowDisk); len(slow) > 0 {
+		fmt.Fprintf(w, "slow disks\t%s\n", strings.Join(slow, ", "))
+	}
+	if mute := r.Names(Member.CannotVote); len(mute) > 0 && r.State != Waiting {
+		fmt.Fprintf(w, "cannot vote\t%s\n", strings.Join(mute, ", "))
+	}
 	if r.Lost != "" {
 		fmt.Fprintf(w, "lost\tno member that answers has %s; a mirror may, so see tallyglass restore\n", r.Lost)
 	}
@@ -122,7 +128,7 @@ func wrap(paragraph string, width int) []string {
 	return lines
 }
 
-func (m Member) sound() bool { return m.State == OK && len(m.Evidence) == 0 }
+func (m Member) sound() bool { return m.State == OK && len(m.Evidence) == 0 && !m.HasSlowDisk() }
 
 func (r Report) row(m Member) string {
 	share, clock := "-", "-"
@@ -141,6 +147,9 @@ func (r Report) row(m Member) string {
 	}
 	if m.Says != nil && m.Says.MissingRounds > 0 {
 		notes = append(notes, fmt.Sprintf("it lacks %d rounds", m.Says.MissingRounds))
+	}
+	if m.HasSlowDisk() {
+		notes = append(notes, fmt.Sprintf("its disk is slow: a sync takes %v", millis(int64(m.Says.SyncMS))))
 	}
 	for _, name := range m.Evidence {
 		notes = append(notes, "proof of misbehaviour at /v1/evidence/"+name)

@@ -118,6 +118,7 @@ func (r *Run) fit() Members {
 func (r *Run) Mend() {
 	r.Heal()
 	clear(r.conditions.Skew)
+	clear(r.conditions.SlowSyncs)
 	r.conditions.Weather = harness.Weather{}
 	r.apply()
 	if paused := r.where(func(s state) bool { return s.paused }); paused != nil {

@@ -85,6 +85,16 @@ var diskScenarios = []Scenario{
 		r.ExpectServing(r.Victims, RejoinPaused)
 		r.ExpectBlock(height, r.All())
 	}},
+	slowSyncs("slow-syncs", "each sync takes 0.5 s, at every member", func(r *Run) {
+		r.SlowSyncs(r.All(), time.Second/2)
+	}),
+	slowSyncs("slow-third", "each sync takes a thirtieth of a block's time, at f + 1 members", func(r *Run) {
+		r.SlowSyncs(r.Pick(r.F+1, r.All()), r.Span()/30)
+	}),
+	slowSyncs("slow-last", "the same at one member, while f others are dead", func(r *Run) {
+		r.Kill(r.Victims)
+		r.SlowSyncs(r.Pick(1, r.Others()), r.Span()/30)
+	}),
 	{Name: "failing-disk", Summary: "f members' disks give errors under them, and are back after a reboot", Setup: mountVictims, Play: func(r *Run) {
 		r.MayDie(r.Victims, true)
 		height := r.MidBlock()

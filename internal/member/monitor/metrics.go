@@ -35,6 +35,8 @@ var (
 	memberKeyAge   = describe("member_key_age_seconds", "For how long a member has had its node keys.", "member")
 	memberOK       = describe("member_ok", "1 if a member counts towards the margin.", "member")
 	memberMissing  = describe("member_missing_rounds", "Past rounds that a member says it has yet to fetch.", "member")
+	memberSync     = describe("member_slow_sync_seconds", "A member's time for a sync, or 0 unless slow.", "member")
+	memberVotes    = describe("member_votes", "1 if a member says that it votes.", "member")
 	memberClock    = describe("member_clock_offset_seconds", "How far a member's clock is ahead of this one.", "member")
 	memberVersion  = describe("member_version_info", "Always 1.", "member", "version")
 	memberProtocol = describe("member_protocol", "The newest protocol for which a member is ready.", "member")
@@ -47,7 +49,7 @@ func (mon *Monitor) Describe(out chan<- *prometheus.Desc) {
 	for _, d := range []*prometheus.Desc{
 		margin, faults, lag, clockError, halted, seated, keysReplaced, resumesNeeded, committeeMargin, changesPending,
 		memberKeyAge, memberOK, memberMissing, memberClock, memberVersion, memberEvidence,
-		protocol, upgradeAwaited, outdated, memberProtocol,
+		protocol, upgradeAwaited, outdated, memberProtocol, memberSync, memberVotes,
 	} {
 		out <- d
 	}
@@ -95,6 +97,8 @@ func (mon *Monitor) Collect(out chan<- prometheus.Metric) {
 		gauge(memberOK, status.GaugeOf(m.TakesPart()), m.Name)
 		if m.Says != nil {
 			gauge(memberMissing, float64(m.Says.MissingRounds), m.Name)
+			gauge(memberSync, float64(m.Says.SyncMS)/1000, m.Name)
+			gauge(memberVotes, status.GaugeOf(m.Says.Votes), m.Name)
 			gauge(memberProtocol, float64(m.Says.Limit), m.Name)
 		}
 		gauge(memberEvidence, float64(len(m.Evidence)), m.Name)

@@ -34,6 +34,7 @@ var network = sync.OnceValue(func() *chaintest.Network {
 
 // An actor is how a member behaves.
 type actor struct {
+	syncMS                           uint32
 	dead, paused, mute, otherVersion bool
 	abstains, recordless, unready    bool
 	stale, missing                   uint64 // rounds by which its shares are behind; rounds of the past
@@ -89,7 +90,7 @@ func (s seat) condition() wire.Condition {
 	return wire.Condition{
 		Stance:    stance,
 		Certified: uint64(max(0, int(s.head().Sealed)+1-a.blocksBehind)), MissingRounds: a.missing,
-		Ready: !a.unready, HasRecord: !a.recordless, Votes: !a.abstains && !a.recordless,
+		Ready: !a.unready, HasRecord: !a.recordless, Votes: !a.abstains && !a.recordless, SyncMS: a.syncMS,
 	}
 }
 

@@ -237,5 +237,8 @@ func (mon *Monitor) isNews(now wire.Condition) bool {
 	if now.MissingRounds > 0 && told.MissingRounds > 0 && now.MissingRounds != told.MissingRounds {
 		told.MissingRounds, every = now.MissingRounds, fetchingEvery
 	}
+	if now.SyncMS > 0 && told.SyncMS > 0 {
+		told.SyncMS = now.SyncMS
+	}
 	return now != told || time.Since(mon.heartbeatAt) >= every
 }

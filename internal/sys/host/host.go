@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/sys/version"
 )
 
@@ -35,14 +36,16 @@ func Registry(role string, folders map[string]string) *prometheus.Registry {
 var (
 	diskFree = prometheus.NewDesc("tallyglass_disk_free_bytes", "Free space on a folder's disk.", []string{"folder"}, nil)
 	diskSize = prometheus.NewDesc("tallyglass_disk_size_bytes", "The size of a folder's disk.", []string{"folder"}, nil)
+	diskSync = prometheus.NewDesc("tallyglass_disk_sync_seconds", "The median of the last syncs.", []string{"folder"}, nil)
 )
 
 type disks map[string]string
 
-func (disks) Describe(out chan<- *prometheus.Desc) { out <- diskFree; out <- diskSize }
+func (disks) Describe(out chan<- *prometheus.Desc) { out <- diskFree; out <- diskSize; out <- diskSync }
 
 func (d disks) Collect(out chan<- prometheus.Metric) {
 	for label, dir := range d {
+		out <- prometheus.MustNewConstMetric(diskSync, prometheus.GaugeValue, durable.SyncTime(dir).Seconds(), label)
 		if space, err := Disk(dir); err == nil {
 			out <- prometheus.MustNewConstMetric(diskFree, prometheus.GaugeValue, float64(space.Free), label)
 			out <- prometheus.MustNewConstMetric(diskSize, prometheus.GaugeValue, float64(space.Size), label)

@@ -19,6 +19,8 @@ type Conditions struct {
 	Resets []int
 	// Skew is how far each member's clock is ahead.
 	Skew []time.Duration
+	// SlowSyncs is what each sync takes longer, for the members that it names.
+	SlowSyncs map[int]time.Duration
 	// Riggings take the order of some heights away from chance.
 	Riggings []Rigging
 	// Newcomers names the members that are not in the genesis. In the lists above, they follow those that are.

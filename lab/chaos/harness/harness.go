@@ -18,6 +18,7 @@ import (
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/sys/version"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
@@ -118,6 +119,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		}
 		return time.Now().Add(conditions.read().Skew[self])
 	}
+	durable.BeforeSync = func(string) { time.Sleep(conditions.read().SlowSyncs[self]) }
 	n.Order = func(height uint64, seed []byte) schedule.Order {
 		fair := schedule.OfCommittee(n.Chain.CommitteeOfHeight(height)).Order(seed)
 		return conditions.read().RiggingAt(height).apply(fair)

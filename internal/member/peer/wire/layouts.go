@@ -276,4 +276,7 @@ func (m *Heartbeat) code(c *codec) {
 	number(c, &m.Condition.Limit, 1)
 	number(c, &m.Condition.Protocol, 1)
 	number(c, &m.Condition.From, 8)
+	if c.added(m.Condition.SyncMS != 0) {
+		number(c, &m.Condition.SyncMS, 4)
+	}
 }

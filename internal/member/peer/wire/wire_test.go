@@ -38,7 +38,7 @@ var samples = []Message{
 	&Parcel{1, []byte{2}, []Letter{{3, 4, []byte{5}, [16]byte{6}}, {7, 8, []byte{9}, [16]byte{10}}}},
 	&QuorumPiece{1, 2, 3, Piece{4, 5, 6, []byte{7}, []byte{8}}}, &HasBundle{1, 2, 3},
 	&MakersPiece{1, Piece{2, 3, 4, []byte{5}, []byte{6}}}, &RelayedPiece{1, Piece{2, 3, 4, []byte{5}, []byte{6}}},
-	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false, stance}, []byte{4}},
+	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false, 0, stance}, []byte{4}},
 }
 
 var stance = version.Stance{Oldest: 7, Newest: 8, Limit: 9, Switch: version.Switch{Protocol: 10, From: 11}}
@@ -47,6 +47,7 @@ var stance = version.Stance{Oldest: 7, Newest: 8, Limit: 9, Switch: version.Swit
 var longSamples = []Message{
 	&Offer{1, []byte{2}, Assent{3, [48]byte{4}}},
 	&PollReply{[16]byte{1}, []Vote{vote}, true, 2, 4, 5, true, [64]byte{3}, [64]byte{6}, mark, 7},
+	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false, 12, stance}, []byte{4}},
 }
 
 func TestEveryKindSurvivesFieldsOfALaterReleaseAndNothingShorterDoes(t *testing.T) {
