@@ -16,8 +16,14 @@ func (d Dir) Has(height uint64, name string) (bool, error) {
 	return durable.Exists(filepath.Join(d.folder(height), name))
 }
 
-// AskToGiveUp is for the operator's command.
-func (d Dir) AskToGiveUp(height uint64) error { return d.Put(height, giveUpRequest, nil) }
+// AskToGiveUp is for the operator's command. The file is synced before it has its name, since the member may remove it.
+func (d Dir) AskToGiveUp(height uint64) error {
+	path, err := d.Path(height, giveUpRequest)
+	if err == nil {
+		err = durable.Save(path, nil)
+	}
+	return saving(height, err)
+}
 
 // IsAskedToGiveUp reports whether a request waits for the member.
 func (d Dir) IsAskedToGiveUp(height uint64) (bool, error) { return d.Has(height, giveUpRequest) }
