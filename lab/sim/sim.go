@@ -16,6 +16,7 @@
 //	intents.go    the scripts in which a member must find out whether it has voted
 //	resumes.go    the scripts in which operators replace a block, and change no value or handover
 //	upgrades.go   the script in which the members change their protocol
+//	slowdisks.go  the schedules in which syncs take seconds
 //	harm.go       what a fault does to a disk
 //	recovery.go   what operators do afterwards, and what must then follow
 //	check.go      what must hold at every moment
@@ -32,6 +33,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -100,11 +102,13 @@ type simulation struct {
 	machines []*machine
 	lineage  *spec.Chain // as far as any member knows it
 	// deciding is the committee of the first height that no honest member holds.
-	deciding  *spec.Committee
-	honest    []*machine // in that committee
-	colluders int        // likewise
-	guarded   bool       // members that start from now on have the guard against old disks
-	guests    []*guest
+	deciding     *spec.Committee
+	honest       []*machine // in that committee
+	colluders    int        // likewise
+	guarded      bool       // members that start from now on have the guard against old disks
+	slow         []*machine
+	disksAreFast atomic.Bool // even theirs
+	guests       []*guest
 	operators
 	organisers
 	network
@@ -199,7 +203,12 @@ func (s *simulation) runScript() {
 		}
 	}()
 	s.startAll()
+	if s.slowDisks {
+		s.slowDown()
+	}
 	switch s.script {
+	case needsSlow:
+		s.needsSlowFaults()
 	case covered:
 		s.coveredFaults()
 	case wild:
@@ -251,6 +260,7 @@ func (s *simulation) runScript() {
 	case sleeper:
 		s.sleeperFaults()
 	}
+	s.disksAreFast.Store(true)
 	s.endFaults()
 	s.awaitRecovery()
 	s.oweClaim()
