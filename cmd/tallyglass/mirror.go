@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -99,11 +102,24 @@ func (f *mirrorFlags) config() (c mirror.Config, err error) {
 }
 
 func (f *mirrorFlags) run(ctx context.Context) error {
+	if f.holdsGenesis() {
+		f.genesis = "" // checking its keys again would be most of a restart
+	}
 	c, err := f.config()
 	if err != nil {
 		return err
 	}
 	return f.serve(ctx, c, host.Registry("mirror", map[string]string{"data": f.dir}))
+}
+
+// holdsGenesis reports whether the mirror's folder has the very bytes of --genesis. Any failure shows when they are loaded.
+func (f *mirrorFlags) holdsGenesis() bool {
+	if given, err := os.Stat(f.genesis); err != nil || !given.Mode().IsRegular() { // a pipe can be read only once
+		return false
+	}
+	given, _ := os.ReadFile(f.genesis)
+	held, _ := os.ReadFile(filepath.Join(f.dir, "genesis.json"))
+	return len(held) > 0 && bytes.Equal(given, held)
 }
 
 // keepFlag reads --keep-shares. A mirror takes 0 for "forever", so "0" becomes a nanosecond.

@@ -303,9 +303,9 @@ func (c Config) findChain(ctx context.Context) (*spec.Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	if held, err := spec.ParseInfo(data); err == nil && held.Hash() == c.Hash {
+	if held, err := spec.ReloadInfo(c.Hash, data); err == nil { // it was verified before it was kept
 		return held, nil
-	} else if err == nil {
+	} else if held, err := spec.ParseInfo(data); err == nil {
 		return nil, fmt.Errorf("%s holds chain %v; use another folder for chain %v", c.Dir, held.Hash(), c.Hash)
 	}
 	if c.Chain == nil && c.retired() {
