@@ -159,6 +159,9 @@ func (s *tlsSocket) acquire() error {
 	s.conn.borrowFrom(nil)
 	runtime.Gosched() // or each handshake would pass its core straight to the next, and reads would starve
 	e.broadcaster.awaitWrites()
+	if s.conn.hasLeft.Load() { // before it found a free place, or since
+		s.release()
+	}
 	if !s.holding {
 		e.metrics.turnedAway.Inc()
 		return errNoTurn
