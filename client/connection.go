@@ -92,9 +92,9 @@ func newTransport() *http.Transport {
 }
 
 // connect makes a handshake. The transport's own limits on that would count a pause of this process against the server.
-func (l *line) connect() (*connection, error) {
+func (l *line) connect(ctx context.Context) (*connection, error) {
 	c := l.client
-	ctx, cancel := context.WithCancelCause(context.Background())
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer c.clock.afterFunc(timeout, func() { cancel(context.DeadlineExceeded) }).stop()
 

@@ -87,6 +87,7 @@ type line struct {
 	reads, pressing list.List // of turns; the second has those that are no reads
 	lookUps         int       // of draws, that have a connection
 	dialling        int
+	hangUp          func() // on those handshakes
 	looksAgain      bool   // a timer is set for that
 	growth          growth // of the reads
 
@@ -205,10 +206,7 @@ func (l *line) change(apply func()) {
 	l.serve(&l.reads, now, func(t *turn) bool { return !isLookUp(t.path) || l.lookUps < mostLookUps })
 	l.serve(&l.pressing, now, func(*turn) bool { return true })
 	if l.dialling == 0 {
-		l.dialling = l.dialsDue(now)
-		for range l.dialling {
-			go l.dial()
-		}
+		l.beginDials(l.dialsDue(now))
 	}
 	if !l.looksAgain && l.reads.Len()+l.pressing.Len() > 0 {
 		l.looksAgain = true
@@ -287,12 +285,39 @@ func (l *line) dialsDue(now time.Duration) int {
 	return 0
 }
 
+func (l *line) beginDials(count int) {
+	if count == 0 {
+		return
+	}
+	ctx, hangUp := context.WithCancel(context.Background())
+	l.dialling, l.hangUp = count, hangUp
+	for range count {
+		go l.dial(ctx)
+	}
+}
+
+// withdraw hangs up on the handshakes that no read or hearing waits for.
+func (l *line) withdraw() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	awaited := l.reads.Len() > 0
+	for place := l.pressing.Front(); place != nil; place = place.Next() {
+		awaited = awaited || place.Value.(*turn).kind != feeding
+	}
+	if l.dialling > 0 && !awaited {
+		l.hangUp()
+	}
+}
+
 // dial goes on when the requests have ended, since the server may have paid for the handshake already.
-func (l *line) dial() {
+func (l *line) dial(ctx context.Context) {
 	began := l.client.clock.now()
-	conn, err := l.connect()
+	conn, err := l.connect(ctx)
 	l.change(func() {
 		l.dialling--
+		if err != nil && ctx.Err() != nil { // the server has not failed those who have come since
+			return
+		}
 		if err != nil && l.forReads() == 0 && !wasShed(err, l.client.clock.now()-began) {
 			l.redialAt = 0 // a refusal costs nothing, and the next read should have it at once
 			endAll(&l.reads, err)

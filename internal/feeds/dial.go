@@ -32,6 +32,10 @@ const (
 	// is searched only when the promise is about to be broken.
 	fullPatience Millis = 2100
 	searchEvery  Millis = 3500
+
+	// After an outage, mirrors are joined in turn. The next waits for up to so many times as long as the last dial took,
+	// so a crowd goes as fast as its mirrors can sign. None is put off by more than rejoining.
+	yielding, rejoining Millis = 32, 60_000
 )
 
 // JoinTime is how long after its first feed a client has dialled all its mirrors, if handshakes take no time.
@@ -42,6 +46,12 @@ type dialling struct {
 	turnAt   Millis // no hurried dial begins sooner
 	last     *feed  // the one that was dialled last
 	timeouts int    // dials that took too long while no feed worked, since one was quick
+
+	// An outage is the loss of all feeds after a round.
+	rejoins    bool   // there has been one
+	seeking    bool   // no round has come since
+	rejoinAt   Millis // the next mirror's turn
+	withdrawAt Millis // no hellos are taken back sooner
 }
 
 // A redial says when a mirror may be dialled, and for how long.
@@ -53,6 +63,7 @@ type redial struct {
 	hurryAt   Millis // when the pause ends for a client in a hurry,
 	pausedAt  Millis // and for another
 	joinAt    Millis // until then the mirror is left to the crowd's first handshakes
+	spared    bool   // it has not been dialled since the round that ended an outage
 }
 
 // putOffJoining is for a client that has no feed, as the rest of its crowd may not. Its mirrors are then not to blame
@@ -61,6 +72,7 @@ func (m *Machine) putOffJoining() {
 	if m.count((*feed).hasSpoken) > 0 {
 		return
 	}
+	m.rejoins, m.seeking = m.dueAt != Never, m.dueAt != Never
 	for _, f := range m.ranked {
 		if !f.full {
 			f.pausedAt = f.hurryAt
@@ -108,7 +120,11 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 			f.joinAt = m.now + leisure + m.below(joining)
 		}
 		if f.stream == nil {
-			ready := min(max(f.pausedAt, f.joinAt+busy), m.searchTime(f, searchAt, spoken, rank))
+			ready := max(f.pausedAt, f.joinAt+busy)
+			if m.rejoins {
+				ready = max(ready, min(m.rejoinAt, f.joinAt+rejoining))
+			}
+			ready = min(ready, m.searchTime(f, searchAt, spoken, rank))
 			if !spoken && streams < mostHurried {
 				ready = min(ready, max(f.hurryAt, m.turnAt))
 			} else if spoken && f.full && rank < kept { // it would now have a place
@@ -126,6 +142,9 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 // searchTime returns when a mirror is dialled if no round comes, whatever has gone before. One that has failed since
 // the round was due, as all others have, was no good mirror then, and the promise runs anew from its return.
 func (m *Machine) searchTime(f *feed, at Millis, spoken bool, rank int) Millis {
+	if f.spared && !f.full { // it would have had a stream, so it waits neither for patience nor for a hello taken back
+		return m.starvedAt
+	}
 	if rank >= kept && f.pause > mostPause { // a single cut may have been a restart
 		at = min(max(at, f.dialledAt+mostPause), at+fullPatience)
 	}
@@ -141,7 +160,28 @@ func (m *Machine) dial(f *feed) {
 	f.stream = &stream{deadline: m.now + limit, askedAt: Never, spokeAt: Never, polls: m.polling}
 	streams := min(m.count(func(other *feed) bool { return other.stream != nil }), mostHurried)
 	f.dialledAt, m.last, m.turnAt = m.now, f, m.now+m.about(turn*Millis(streams))
+	f.spared, m.rejoinAt = false, m.now+joining
 	m.do(Action{Kind: Dial, Mirror: f.mirror})
+}
+
+// endOutage follows a new round. The client's other hellos would now only keep its crowd from their first, so it takes
+// them back. It does that rarely, or a liar could keep all others out by cutting its stream after each round.
+func (m *Machine) endOutage() {
+	if !m.seeking {
+		return
+	}
+	m.seeking = false
+	if m.now < m.withdrawAt {
+		return
+	}
+	m.withdrawAt = m.now + mostPause
+	for _, f := range m.ranked {
+		if f.stream != nil && f.stream.isDialling() && f.joinAt > m.now {
+			f.stream = nil
+			m.do(Action{Kind: Close, Mirror: f.mirror, Surplus: true})
+		}
+		f.spared = f.stream == nil
+	}
 }
 
 func (m *Machine) noteHandshake(f *feed) {
@@ -150,6 +190,13 @@ func (m *Machine) noteHandshake(f *feed) {
 		m.timeouts = 0
 	}
 	f.slack, f.dialLimit = min(took/2, mostSlack), min(quickDial+2*took, slowDial)
+	if !m.rejoins {
+		return
+	}
+	m.rejoinAt = m.now + m.below(min(1+yielding*took, joining))
+	if m.count((*feed).hasSpoken) == 0 {
+		m.rejoinAt += leisure
+	}
 }
 
 // drop gives up a stream that has failed, and plans the next dial. A pause binds no other mirror, or one liar could
@@ -176,7 +223,7 @@ func (m *Machine) drop(f *feed) {
 		f.pausedAt = f.hurryAt
 	}
 	if s.isDialling() && f == m.last {
-		m.turnAt = m.now
+		m.turnAt, m.rejoinAt = m.now, m.now
 	}
 	m.putOffJoining()
 }

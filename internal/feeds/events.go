@@ -56,6 +56,8 @@ type Action struct {
 	Rank   int        `json:"rank,omitempty"`
 	Failed bool       `json:"failed,omitempty"`
 	Leased bool       `json:"leased,omitempty"`
+
+	Surplus bool `json:"surplus,omitempty"`
 }
 
 // An ActionKind says what to do. A machine has at most one stream from each mirror.
@@ -67,7 +69,8 @@ const (
 	// Ask requests a stream on that connection: Count events, starting at round From, at a Rank.
 	// The stream before it has had its last event. The driver may split it into several requests.
 	Ask ActionKind = "ask"
-	// Close closes the connection, or abandons its handshake. Failed says that the mirror is to blame.
+	// Close closes the connection, or abandons its handshake. Failed says that the mirror is to blame. The driver may
+	// finish a handshake for the next stream. If Surplus is set, it hangs up unless a read or a hearing waits for that.
 	// The driver keeps the mirror's address for datagrams.
 	Close ActionKind = "close"
 	// Fetch reads up to Count rounds, starting at From, from this mirror alone and beside its stream.
