@@ -50,7 +50,7 @@ func (s *streamer) step(event feeds.Event) {
 			s.loop.Defer(f.ask) // real clients have machines of their own, so one's request must not delay another's round
 		case feeds.Close:
 			s.countInWindow(moved)
-			f.hangUp()
+			f.hangUp(action.Surplus)
 		case feeds.Fetch:
 			f.fetch(action.From)
 		}
@@ -94,9 +94,10 @@ func (f *feed) connect() {
 }
 
 // hangUp leaves a handshake for the next stream, as the Go client does, since the server may have paid for it already.
-func (f *feed) hangUp() {
+// Like that client, it takes a surplus hello back.
+func (f *feed) hangUp(surplus bool) {
 	f.left, f.awaited = 0, false
-	if f.conn.dialled {
+	if f.conn.dialled || surplus {
 		f.conn.close()
 	}
 }
