@@ -135,6 +135,7 @@ func addLoadFlags(f *pflag.FlagSet, c *load.Config, rate, waiters int) {
 	f.Float64Var(&c.Burst, "burst", 2, "how many times busier the tenth of a period after each due time is")
 	f.IntVar(&c.Waiters, "waiters", waiters, "connections that wait for each round")
 	f.BoolVar(&c.Shipped, "shipped", false, "make the waiters act as the shipped clients do, with a stream from each server of a list")
+	f.BoolVar(&c.Together, "together", false, "start all waiters at once, just before the first round that counts")
 	f.IntVar(&c.List, "list", load.DefaultList, "how many servers each of those lists")
 	f.IntVar(&c.Busy, "busy", 0, "how many servers get five times the reads, and five times the first places in lists")
 	f.IntVar(&c.Streams, "streams", 0, "connections that follow the event stream")

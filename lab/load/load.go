@@ -59,6 +59,8 @@ type Config struct {
 	// the Cores that it has, which by default are all.
 	Arriving time.Duration
 	Cores    int
+	// Together makes the whole crowd start just before the window's first round, whose lag is then its wait.
+	Together bool
 	// Overtime is added to the [Grace] of rounds, if the beacon is to be halted.
 	Overtime time.Duration
 	// Between these times the beacon is halted or catching up, so a server may say that it does not know the latest round.
@@ -85,7 +87,11 @@ const connectEach = 100 * time.Microsecond
 
 // Lead returns how long before its window a load must be started.
 func (c Config) Lead() time.Duration {
-	return max(c.settling()+c.connecting(), c.Warmup+time.Second/2) + time.Second/2
+	crowd := c.settling() + c.connecting()
+	if c.Together {
+		crowd = Startup
+	}
+	return max(crowd, c.Warmup+time.Second/2) + time.Second/2
 }
 
 // connecting is how long the crowd takes to arrive.
@@ -268,7 +274,11 @@ func (w *worker) playCrowd(part, parts int) {
 	first, end := crowd*part/parts, crowd*(part+1)/parts
 	for i := first; i < end; i++ {
 		early := w.settling() + spread*time.Duration(end-i)/time.Duration(end-first)
-		w.addWaiter(i, w.Start.Add(-early))
+		connect := w.Start.Add(-early)
+		if w.Together {
+			connect = w.chain.Due(w.first).Add(-10 * time.Millisecond)
+		}
+		w.addWaiter(i, connect)
 	}
 	// Hanging up sooner would disturb the last round's delivery to the others.
 	w.stayUntil(w.chain.Due(w.last).Add(w.chain.Period() / 2))
