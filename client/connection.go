@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/hearing"
+	"tallyglass.example/tallyglass/internal/sys/sessions"
 )
 
 const (
@@ -78,7 +79,7 @@ func newTransport() *http.Transport {
 		Proxy:       http.ProxyFromEnvironment,
 		DialContext: new(net.Dialer).DialContext,
 		TLSClientConfig: &tls.Config{
-			ClientSessionCache: tls.NewLRUClientSessionCache(0),
+			ClientSessionCache: sessions.NewCache(0),
 			// Every TLS server has P-256, and it is the cheapest key exchange. The default
 			// one keeps secrets from quantum computers, but a beacon's answers are public.
 			CurvePreferences: []tls.CurveID{tls.CurveP256, tls.CurveP384},
