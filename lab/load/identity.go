@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+
+	"tallyglass.example/tallyglass/internal/sys/sessions"
 )
 
 // DefaultList is how many servers a client lists, as the guide advises.
@@ -67,6 +69,6 @@ func newTLS(servers int) *tls.Config {
 	return &tls.Config{
 		InsecureSkipVerify: true,
 		CurvePreferences:   []tls.CurveID{tls.CurveP256, tls.CurveP384},
-		ClientSessionCache: tls.NewLRUClientSessionCache(servers),
+		ClientSessionCache: sessions.NewCache(servers),
 	}
 }
