@@ -103,8 +103,8 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 	for _, f := range m.ranked {
 		if f.works() {
 			spoken, searchAt = true, m.starvedAt
-		} else if f.hasSpoken() { // a new stream has a round trip in which to give the round
-			spoken, searchAt = true, min(searchAt, max(m.starvedAt, f.stream.askedAt+spread+2*f.slack))
+		} else if f.hasSpoken() { // a new stream has a round trip in which to give the round, however late its head was
+			spoken, searchAt = true, min(searchAt, max(m.starvedAt, f.stream.beganAt()+spread+2*f.slack))
 		}
 		if f.stream != nil {
 			streams++

@@ -25,6 +25,14 @@ type stream struct {
 
 func (s *stream) isDialling() bool { return s.askedAt == Never }
 
+// beganAt returns when its answer began, or else its request.
+func (s *stream) beganAt() Millis {
+	if s.spokeAt == Never {
+		return s.askedAt
+	}
+	return s.spokeAt
+}
+
 // isMute reports whether the head of the first answer is awaited, which a proxy that buffers would hold back.
 func (s *stream) isMute() bool { return !s.isDialling() && !s.works && !s.polls && s.spokeAt == Never }
 
