@@ -33,8 +33,8 @@ const (
 	fullPatience Millis = 2100
 	searchEvery  Millis = 3500
 
-	// After an outage, mirrors are joined in turn. The next waits for up to so many times as long as the last dial took,
-	// so a crowd goes as fast as its mirrors can sign. None is put off by more than rejoining.
+	// After an outage, mirrors are joined in turn. The next waits up to so many times as long as the last dial had to, so
+	// a crowd goes as fast as its mirrors can sign. None is put off by more than rejoining.
 	yielding, rejoining Millis = 32, 60_000
 )
 
@@ -49,7 +49,7 @@ type dialling struct {
 
 	// An outage is the loss of all feeds after a round.
 	rejoins    bool   // there has been one
-	seeking    bool   // no round has come since
+	awaited    uint64 // the round that will end it, or 0
 	rejoinAt   Millis // the next mirror's turn
 	withdrawAt Millis // no hellos are taken back sooner
 }
@@ -58,6 +58,7 @@ type dialling struct {
 type redial struct {
 	dialledAt Millis
 	dialLimit Millis
+	quickest  Millis // of its dials; what another takes beyond that, it has spent waiting
 	full      bool   // as it seemed at its last loss
 	pause     Millis // about how long that called for
 	hurryAt   Millis // when the pause ends for a client in a hurry,
@@ -72,8 +73,9 @@ func (m *Machine) putOffJoining() {
 	if m.count((*feed).hasSpoken) > 0 {
 		return
 	}
-	m.rejoins, m.seeking = m.dueAt != Never, m.dueAt != Never
+	m.rejoins, m.awaited = m.dueAt != Never, m.newest+1
 	for _, f := range m.ranked {
+		f.spared = f.spared && m.rejoins
 		if !f.full {
 			f.pausedAt = f.hurryAt
 		}
@@ -164,19 +166,19 @@ func (m *Machine) dial(f *feed) {
 	m.do(Action{Kind: Dial, Mirror: f.mirror})
 }
 
-// endOutage follows a new round. The client's other hellos would now only keep its crowd from their first, so it takes
-// them back. It does that rarely, or a liar could keep all others out by cutting its stream after each round.
+// endOutage waits for a feed and a round. The client's other hellos would then only keep its crowd from their first, so
+// it takes them back. It does that rarely, or a liar could keep all others out by cutting its stream after each round.
 func (m *Machine) endOutage() {
-	if !m.seeking {
+	if !m.rejoins || m.awaited == 0 || m.newest < m.awaited || m.count((*feed).works) == 0 {
 		return
 	}
-	m.seeking = false
-	if m.now < m.withdrawAt {
-		return
+	withdraws := m.now >= m.withdrawAt
+	if withdraws {
+		m.withdrawAt = m.now + mostPause
 	}
-	m.withdrawAt = m.now + mostPause
+	m.awaited = 0
 	for _, f := range m.ranked {
-		if f.stream != nil && f.stream.isDialling() && f.joinAt > m.now {
+		if withdraws && f.stream != nil && f.stream.isDialling() && f.joinAt > m.now {
 			f.stream = nil
 			m.do(Action{Kind: Close, Mirror: f.mirror, Surplus: true})
 		}
@@ -190,10 +192,11 @@ func (m *Machine) noteHandshake(f *feed) {
 		m.timeouts = 0
 	}
 	f.slack, f.dialLimit = min(took/2, mostSlack), min(quickDial+2*took, slowDial)
+	f.quickest = min(f.quickest, took)
 	if !m.rejoins {
 		return
 	}
-	m.rejoinAt = m.now + m.below(min(1+yielding*took, joining))
+	m.rejoinAt = m.now + m.below(min(1+yielding*(took-f.quickest), joining))
 	if m.count((*feed).hasSpoken) == 0 {
 		m.rejoinAt += leisure
 	}

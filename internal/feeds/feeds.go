@@ -75,7 +75,7 @@ func New(config Config) *Machine {
 	m := &Machine{config: config, random: config.Seed}
 	// The order is random, so that clients which were given one list spread over all of it.
 	for mirror := range config.Mirrors {
-		f, least := &feed{mirror: mirror, redial: redial{dialLimit: slowDial}}, 0
+		f, least := &feed{mirror: mirror, redial: redial{dialLimit: slowDial, quickest: Never}}, 0
 		if config.Pinned && mirror > 0 {
 			least = 1
 		}
@@ -137,6 +137,7 @@ func (m *Machine) Step(now Millis, event Event) (actions []Action, wake Millis) 
 		return m.actions, Never
 	}
 	wake = m.stepLeases(event)
+	m.endOutage()
 	m.dropSilent()
 	wake = min(wake, m.dialAllDue())
 	for _, f := range m.ranked {

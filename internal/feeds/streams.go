@@ -57,7 +57,6 @@ func (m *Machine) hearStream(f *feed, event Event) {
 		s.level = s.have >= m.newest || (s.have+1 == m.newest && m.now-m.newestAt < grace)
 		if event.Round > m.newest {
 			m.noteLead(f)
-			m.endOutage()
 		}
 		m.advance(event.Round)
 		m.noteEvent(f)

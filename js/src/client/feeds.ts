@@ -32,6 +32,8 @@ const MOST_FULL_PAUSE = 300_000;
 const PATIENCE = 1500;
 const FULL_PATIENCE = 2100;
 const SEARCH_EVERY = 3500;
+const YIELDING = 32;
+const REJOINING = 60_000;
 
 export interface Config {
   /** How many there are. They are numbered from 0. */
@@ -54,7 +56,7 @@ export type Event =
 export type Action =
   | { kind: "dial"; mirror: number }
   | { kind: "ask"; mirror: number; from: number; count: number; rank: number }
-  | { kind: "close"; mirror: number; failed: boolean }
+  | { kind: "close"; mirror: number; failed: boolean; surplus?: true }
   | { kind: "fetch"; mirror: number; from: number; count: number };
 
 /** All that the client knows of one mirror. */
@@ -64,11 +66,13 @@ class Feed {
   slack = 0;
   dialledAt = 0;
   dialLimit = SLOW_DIAL;
+  quickest = NEVER;
   full = false;
   pause = 0;
   hurryAt = 0;
   pausedAt = 0;
   joinAt = 0;
+  spared = false;
 
   constructor(readonly mirror: number) {}
 }
@@ -92,6 +96,7 @@ class Stream {
 }
 
 const isDialling = (s: Stream) => s.askedAt === NEVER;
+const beganAt = (s: Stream) => (s.spokeAt === NEVER ? s.askedAt : s.spokeAt);
 const isMute = (s: Stream) => !isDialling(s) && !s.works && !s.polls && s.spokeAt === NEVER;
 const hasStream = ({ stream }: Feed) => !!stream;
 const works = ({ stream }: Feed) => stream?.works === true;
@@ -121,6 +126,10 @@ export class Machine {
   #turnAt = 0;
   #last?: Feed;
   #timeouts = 0;
+  #rejoins = false;
+  #awaited = 0;
+  #rejoinAt = 0;
+  #withdrawAt = 0;
 
   constructor(config: Config) {
     this.#config = config;
@@ -158,6 +167,7 @@ export class Machine {
     else if (event.kind === "fetched") this.#takeFetched(this.#feeds[event.mirror], event.round);
     else if (event.kind !== "tick") this.#hearStream(this.#feeds[event.mirror], event);
     if (!this.#wanted) return { actions: this.#actions, wake: NEVER };
+    this.#endOutage();
     this.#dropSilent();
     let wake = this.#dialAllDue();
     for (const f of this.#ranked)
@@ -221,7 +231,9 @@ export class Machine {
 
   #putOffJoining(): void {
     if (this.#ranked.some(hasSpoken)) return;
+    [this.#rejoins, this.#awaited] = [this.#dueAt !== NEVER, this.#newest + 1];
     for (const f of this.#ranked) {
+      f.spared &&= this.#rejoins;
       if (!f.full) f.pausedAt = f.hurryAt;
       f.joinAt = this.#isPinned(f) ? -NEVER : NEVER;
     }
@@ -243,7 +255,7 @@ export class Machine {
     const spoken = this.#ranked.some(hasSpoken);
     let searchAt = this.#starvedAt + (this.#ranked.some(works) ? 0 : PATIENCE);
     for (const { stream, slack } of this.#ranked.filter(hasSpoken)) {
-      searchAt = Math.min(searchAt, Math.max(this.#starvedAt, stream!.askedAt + SPREAD + 2 * slack));
+      searchAt = Math.min(searchAt, Math.max(this.#starvedAt, beganAt(stream!) + SPREAD + 2 * slack));
     }
     const hurries = !spoken && this.#count(hasStream) < MOST_HURRIED;
     const busy = this.#ranked.some(({ stream }) => stream && isDialling(stream)) ? STEADY : 0;
@@ -252,7 +264,9 @@ export class Machine {
     for (const f of this.#ranked) {
       if (spoken && f.joinAt === NEVER) f.joinAt = this.#now + LEISURE + this.#below(JOINING);
       if (!f.stream) {
-        let ready = Math.min(Math.max(f.pausedAt, f.joinAt + busy), this.#searchTime(f, searchAt, spoken, rank));
+        let ready = Math.max(f.pausedAt, f.joinAt + busy);
+        if (this.#rejoins) ready = Math.max(ready, Math.min(this.#rejoinAt, f.joinAt + REJOINING));
+        ready = Math.min(ready, this.#searchTime(f, searchAt, spoken, rank));
         if (hurries) ready = Math.min(ready, Math.max(f.hurryAt, this.#turnAt));
         else if (spoken && f.full && rank < KEPT)
           ready = Math.min(ready, Math.max(f.hurryAt, this.#last!.dialledAt + TURN + QUICK_DIAL * rank));
@@ -264,6 +278,7 @@ export class Machine {
   }
 
   #searchTime(f: Feed, at: number, spoken: boolean, rank: number): number {
+    if (f.spared && !f.full) return this.#starvedAt;
     if (rank >= KEPT && f.pause > MOST_PAUSE) at = Math.min(Math.max(at, f.dialledAt + MOST_PAUSE), at + FULL_PATIENCE);
     const wasTried = f.dialledAt >= at || (!spoken && f.dialledAt >= this.#dueAt);
     return wasTried ? f.dialledAt + SEARCH_EVERY : at;
@@ -274,7 +289,22 @@ export class Machine {
     f.stream = new Stream(this.#now + limit, this.#polling);
     const streams = Math.min(this.#count(hasStream), MOST_HURRIED);
     [f.dialledAt, this.#last, this.#turnAt] = [this.#now, f, this.#now + this.#about(TURN * streams)];
+    [f.spared, this.#rejoinAt] = [false, this.#now + JOINING];
     this.#actions.push({ kind: "dial", mirror: f.mirror });
+  }
+
+  #endOutage(): void {
+    if (!this.#rejoins || this.#awaited === 0 || this.#newest < this.#awaited || !this.#ranked.some(works)) return;
+    const withdraws = this.#now >= this.#withdrawAt;
+    if (withdraws) this.#withdrawAt = this.#now + MOST_PAUSE;
+    this.#awaited = 0;
+    for (const f of this.#ranked) {
+      if (withdraws && f.stream && isDialling(f.stream) && f.joinAt > this.#now) {
+        f.stream = undefined;
+        this.#actions.push({ kind: "close", mirror: f.mirror, failed: false, surplus: true });
+      }
+      f.spared = !f.stream;
+    }
   }
 
   #noteHandshake(f: Feed): void {
@@ -282,6 +312,10 @@ export class Machine {
     if (took < QUICK_DIAL) this.#timeouts = 0;
     f.slack = Math.min(divide(took, 2), MOST_SLACK);
     f.dialLimit = Math.min(QUICK_DIAL + 2 * took, SLOW_DIAL);
+    f.quickest = Math.min(f.quickest, took);
+    if (!this.#rejoins) return;
+    this.#rejoinAt = this.#now + this.#below(Math.min(1 + YIELDING * (took - f.quickest), JOINING));
+    if (!this.#ranked.some(hasSpoken)) this.#rejoinAt += LEISURE;
   }
 
   #drop(f: Feed): void {
@@ -297,7 +331,7 @@ export class Machine {
     f.hurryAt = this.#now + this.#about(Math.min(f.pause, MOST_PAUSE) / 8);
     if (s.works) f.hurryAt = this.#now + this.#about(SPREAD);
     if (f.pause === LEAST_PAUSE && (this.#isPinned(f) || this.#count(hasSpoken) < KEPT)) f.pausedAt = f.hurryAt;
-    if (isDialling(s) && f === this.#last) this.#turnAt = this.#now;
+    if (isDialling(s) && f === this.#last) this.#turnAt = this.#rejoinAt = this.#now;
     this.#putOffJoining();
   }
 
