@@ -324,7 +324,7 @@ func (l *line) dial(ctx context.Context) {
 		}
 		l.dialledAt = l.client.clock.now()
 		if err != nil {
-			endAll(&l.pressing, err)
+			l.endPressing(err)
 			return
 		}
 		// The least counts, since an overloaded server drops packets, which are sent again a second later.
@@ -334,6 +334,17 @@ func (l *line) dial(ctx context.Context) {
 		// With a handshake for each hearing, a distant server would never be heard in time.
 		conn.use(0, l.handshake > hedge/2)
 	})
+}
+
+// endPressing follows a dial that has failed. A stream keeps its turn for a connection that reads have borrowed.
+func (l *line) endPressing(err error) {
+	for next := l.pressing.Front(); next != nil; {
+		place := next
+		next = next.Next()
+		if place.Value.(*turn).kind != feeding || l.forReads() == 0 {
+			end(&l.pressing, place, err)
+		}
+	}
 }
 
 // wasShed reports whether a server kept a handshake waiting and then hung up, as a mirror does when a crowd arrives.
