@@ -64,6 +64,7 @@ func purposeOf(ctx context.Context) purpose {
 type turn struct {
 	purpose
 	path      string
+	unwanted  <-chan struct{}
 	since     time.Duration
 	excusedAt time.Duration // until then it was waiting for a stream, and its server was not silent
 
@@ -132,7 +133,8 @@ var errQueued = fmt.Errorf("%w (this client had too many requests for it)", ErrU
 
 // await returns a turn that has a connection, until [line.giveBack].
 func (l *line) await(ctx context.Context, path string) (*turn, error) {
-	t := &turn{purpose: purposeOf(ctx), path: path, since: l.client.clock.now(), over: make(chan struct{})}
+	t := &turn{purpose: purposeOf(ctx), path: path, unwanted: ctx.Done(), since: l.client.clock.now(),
+		over: make(chan struct{})}
 	queue := &l.reads
 	if t.kind >= feeding {
 		queue = &l.pressing
@@ -296,15 +298,12 @@ func (l *line) beginDials(count int) {
 	}
 }
 
-// withdraw hangs up on the handshakes that no read or hearing waits for.
+// withdraw hangs up on its handshakes, unless some request still waits for them.
 func (l *line) withdraw() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	awaited := l.reads.Len() > 0
-	for place := l.pressing.Front(); place != nil; place = place.Next() {
-		awaited = awaited || place.Value.(*turn).kind != feeding
-	}
-	if l.dialling > 0 && !awaited {
+	l.endPressing(context.Canceled, func(t *turn) bool { return isClosed(t.unwanted) })
+	if l.dialling > 0 && l.reads.Len()+l.pressing.Len() == 0 {
 		l.hangUp()
 	}
 }
@@ -323,8 +322,8 @@ func (l *line) dial(ctx context.Context) {
 			endAll(&l.reads, err)
 		}
 		l.dialledAt = l.client.clock.now()
-		if err != nil {
-			l.endPressing(err)
+		if err != nil { // a stream keeps its turn for a connection that reads have borrowed
+			l.endPressing(err, func(t *turn) bool { return t.kind != feeding || l.forReads() == 0 })
 			return
 		}
 		// The least counts, since an overloaded server drops packets, which are sent again a second later.
@@ -336,12 +335,11 @@ func (l *line) dial(ctx context.Context) {
 	})
 }
 
-// endPressing follows a dial that has failed. A stream keeps its turn for a connection that reads have borrowed.
-func (l *line) endPressing(err error) {
+func (l *line) endPressing(err error, ends func(*turn) bool) {
 	for next := l.pressing.Front(); next != nil; {
 		place := next
 		next = next.Next()
-		if place.Value.(*turn).kind != feeding || l.forReads() == 0 {
+		if ends(place.Value.(*turn)) {
 			end(&l.pressing, place, err)
 		}
 	}

@@ -44,6 +44,9 @@ type stream struct {
 	spoke bool   // whether it has begun to answer the machine's last request
 }
 
+// errSurplus ends a stream whose handshake the client no longer needs.
+var errSurplus = errors.New("another server was quicker")
+
 func isStream(path string) bool { return strings.HasPrefix(path, "/v1/stream") }
 
 func (c *Client) openStream(mirror int, next uint64) *stream {
@@ -52,6 +55,9 @@ func (c *Client) openStream(mirror int, next uint64) *stream {
 	s.ctx, s.cancel = context.WithCancelCause(purpose{kind: feeding}.attach(context.Background()))
 	go func() {
 		s.cancel(s.run())
+		if context.Cause(s.ctx) == errSurplus {
+			c.lines[mirror].withdraw()
+		}
 		c.feed.hear(s, feeds.Event{Kind: feeds.Failed})
 	}()
 	return s
