@@ -16,6 +16,7 @@ const (
 
 	turn        Millis = 600 // a hurried dial waits about this long for each under way, unless the last is refused
 	mostHurried int    = 3   // under way at once
+	crowdTurns  Millis = 3   // are waited for a mirror that was down, since its whole crowd is coming back
 	// A crowd has leisure to get its first feeds, and then spreads its other handshakes over joining.
 	leisure, joining Millis = 5000, 8500
 
@@ -57,6 +58,7 @@ type dialling struct {
 // A redial says when a mirror may be dialled, and for how long.
 type redial struct {
 	dialledAt Millis
+	downAt    Millis // when it last refused a dial, or cut a stream that owed an overdue round
 	dialLimit Millis
 	quickest  Millis // of its dials; what another takes beyond that, it has spent waiting
 	full      bool   // as it seemed at its last loss
@@ -150,8 +152,8 @@ func (m *Machine) searchTime(f *feed, at Millis, spoken bool, rank int) Millis {
 	if rank >= kept && f.pause > mostPause { // a single cut may have been a restart
 		at = min(max(at, f.dialledAt+mostPause), at+fullPatience)
 	}
-	if f.dialledAt >= at || (!spoken && f.dialledAt >= m.dueAt) {
-		return f.dialledAt + searchEvery
+	if triedAt := max(f.dialledAt, f.downAt); triedAt >= at || (!spoken && triedAt >= m.dueAt) {
+		return triedAt + searchEvery
 	}
 	return at
 }
@@ -160,8 +162,11 @@ func (m *Machine) dial(f *feed) {
 	// If every mirror is too slow, the client's own link may be, and it would otherwise never get a stream.
 	limit := f.dialLimit + quickDial*Millis(min(m.timeouts/m.config.Mirrors, mostStretch))
 	f.stream = &stream{deadline: m.now + limit, askedAt: Never, spokeAt: Never, polls: m.polling}
-	streams := min(m.count(func(other *feed) bool { return other.stream != nil }), mostHurried)
-	f.dialledAt, m.last, m.turnAt = m.now, f, m.now+m.about(turn*Millis(streams))
+	turns := Millis(min(m.count(func(other *feed) bool { return other.stream != nil }), mostHurried))
+	if f.downAt >= m.dueAt {
+		turns *= crowdTurns
+	}
+	f.dialledAt, m.last, m.turnAt = m.now, f, m.now+m.about(turn*turns)
 	f.spared, m.rejoinAt = false, m.now+joining
 	m.do(Action{Kind: Dial, Mirror: f.mirror})
 }
@@ -196,9 +201,11 @@ func (m *Machine) noteHandshake(f *feed) {
 	if !m.rejoins {
 		return
 	}
-	m.rejoinAt = m.now + m.below(min(1+yielding*(took-f.quickest), joining))
-	if m.count((*feed).hasSpoken) == 0 {
-		m.rejoinAt += leisure
+	wait := min(1+yielding*(took-f.quickest), joining)
+	if m.count((*feed).hasSpoken) == 0 { // the second feed comes no later than at a start
+		m.rejoinAt = m.now + leisure + m.below(wait)
+	} else {
+		m.rejoinAt = m.now + m.about(wait)
 	}
 }
 

@@ -73,6 +73,9 @@ func (m *Machine) hearStream(f *feed, event Event) {
 		m.doubt(f)
 		m.noteEvent(f)
 	case Failed:
+		if s.isDialling() || m.now >= m.starvedAt {
+			f.downAt = m.now
+		}
 		m.drop(f)
 	}
 }

@@ -23,6 +23,7 @@ const SLOW_DIAL = 12_000;
 const MOST_STRETCH = 12;
 const TURN = 600;
 const MOST_HURRIED = 3;
+const CROWD_TURNS = 3;
 const LEISURE = 5000;
 const JOINING = 8500;
 const LEAST_PAUSE = 2000;
@@ -65,6 +66,7 @@ class Feed {
   stream?: Stream;
   slack = 0;
   dialledAt = 0;
+  downAt = 0;
   dialLimit = SLOW_DIAL;
   quickest = NEVER;
   full = false;
@@ -280,15 +282,15 @@ export class Machine {
   #searchTime(f: Feed, at: number, spoken: boolean, rank: number): number {
     if (f.spared && !f.full) return this.#starvedAt;
     if (rank >= KEPT && f.pause > MOST_PAUSE) at = Math.min(Math.max(at, f.dialledAt + MOST_PAUSE), at + FULL_PATIENCE);
-    const wasTried = f.dialledAt >= at || (!spoken && f.dialledAt >= this.#dueAt);
-    return wasTried ? f.dialledAt + SEARCH_EVERY : at;
+    const triedAt = Math.max(f.dialledAt, f.downAt);
+    return triedAt >= at || (!spoken && triedAt >= this.#dueAt) ? triedAt + SEARCH_EVERY : at;
   }
 
   #dial(f: Feed): void {
     const limit = f.dialLimit + QUICK_DIAL * Math.min(divide(this.#timeouts, this.#config.mirrors), MOST_STRETCH);
     f.stream = new Stream(this.#now + limit, this.#polling);
-    const streams = Math.min(this.#count(hasStream), MOST_HURRIED);
-    [f.dialledAt, this.#last, this.#turnAt] = [this.#now, f, this.#now + this.#about(TURN * streams)];
+    const turns = Math.min(this.#count(hasStream), MOST_HURRIED) * (f.downAt >= this.#dueAt ? CROWD_TURNS : 1);
+    [f.dialledAt, this.#last, this.#turnAt] = [this.#now, f, this.#now + this.#about(TURN * turns)];
     [f.spared, this.#rejoinAt] = [false, this.#now + JOINING];
     this.#actions.push({ kind: "dial", mirror: f.mirror });
   }
@@ -314,8 +316,8 @@ export class Machine {
     f.dialLimit = Math.min(QUICK_DIAL + 2 * took, SLOW_DIAL);
     f.quickest = Math.min(f.quickest, took);
     if (!this.#rejoins) return;
-    this.#rejoinAt = this.#now + this.#below(Math.min(1 + YIELDING * (took - f.quickest), JOINING));
-    if (!this.#ranked.some(hasSpoken)) this.#rejoinAt += LEISURE;
+    const wait = Math.min(1 + YIELDING * (took - f.quickest), JOINING);
+    this.#rejoinAt = this.#now + (this.#ranked.some(hasSpoken) ? this.#about(wait) : LEISURE + this.#below(wait));
   }
 
   #drop(f: Feed): void {
@@ -359,6 +361,7 @@ export class Machine {
       this.#doubt(f, s);
       this.#noteEvent(f, s);
     } else if (event.kind === "failed") {
+      if (isDialling(s) || this.#now >= this.#starvedAt) f.downAt = this.#now;
       this.#drop(f);
     }
   }
