@@ -32,6 +32,8 @@ const (
 	oldRounds = 16384
 	// hedge is how long a reader gives a silent server before it asks another.
 	hedge = 250 * time.Millisecond
+	// stalled is how long a reader waits for two servers' handshakes before it asks more, as the Go client does.
+	stalled = 2500 * time.Millisecond
 	// promptTries follow each other at once. Further ones are a hedge apart, or readers would spin while all servers are down.
 	promptTries = 8
 	// maxStragglers keeps a process within its open files.
@@ -209,6 +211,7 @@ type reader struct {
 	tries  int       // 0 while it is free
 	hedged bool      // whether this try leaves a silent server, as the Go client does
 	paused bool      // it is about to try again
+	hellos int       // that it has left behind, and that are still unanswered
 	known  uint64    // the newest round that the server had served when this try began
 }
 
@@ -282,6 +285,11 @@ func (r *reader) expired() {
 		r.paused = false
 		r.try(now)
 		return
+	case !r.conn.dialled && r.hellos > 0 && now.Sub(r.sent) < stalled-hedge:
+		r.timer.Set(r.sent.Add(stalled - hedge))
+		return
+	case !r.conn.dialled && r.leaveBehind(): // the Go client lets a handshake go on
+		r.conn = nil
 	case !r.hedged || !r.conn.dialled:
 		r.conn.close()
 	case !r.conn.begun && r.leaveBehind():
@@ -367,6 +375,7 @@ type straggler struct {
 	read   read
 	known  uint64
 	timer  *eventloop.Timer
+	hello  bool // it was left in its handshake
 }
 
 // leaveBehind takes the connection from a reader, if there is room for one more.
@@ -375,7 +384,10 @@ func (r *reader) leaveBehind() bool {
 		r.stragglers.Add(-1)
 		return false
 	}
-	s := &straggler{r.worker, r, r.at, r.read, r.known, r.loop.NewTimer(r.conn.Broken)}
+	s := &straggler{r.worker, r, r.at, r.read, r.known, r.loop.NewTimer(r.conn.Broken), !r.conn.dialled}
+	if s.hello {
+		r.hellos++
+	}
 	s.timer.Set(time.Now().Add(Grace))
 	r.conn.owner = s
 	r.unfinished++
@@ -397,6 +409,9 @@ func (s *straggler) answered(c *conn, answer *response) {
 }
 
 func (s *straggler) broken(*conn) {
+	if s.hello {
+		s.reader.hellos--
+	}
 	s.timer.Stop()
 	s.stragglers.Add(-1)
 	s.finish()
