@@ -103,12 +103,12 @@ func (m *Machine) dialAllDue() Millis {
 
 // nextDial returns the mirror that the client would join, search or hurry to soonest, and when.
 func (m *Machine) nextDial() (next *feed, at Millis) {
-	searchAt, spoken, streams, busy := m.starvedAt+patience, false, 0, Millis(0)
+	failsAt, spoken, streams, busy := Never, false, 0, Millis(0)
 	for _, f := range m.ranked {
 		if f.works() {
-			spoken, searchAt = true, m.starvedAt
+			spoken, failsAt = true, m.starvedAt
 		} else if f.hasSpoken() { // a new stream has a round trip in which to give the round, however late its head was
-			spoken, searchAt = true, min(searchAt, max(m.starvedAt, f.stream.beganAt()+spread+2*f.slack))
+			spoken, failsAt = true, min(failsAt, max(m.starvedAt, f.stream.beganAt()+spread+2*f.slack))
 		}
 		if f.stream != nil {
 			streams++
@@ -128,7 +128,7 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 			if m.rejoins {
 				ready = max(ready, min(m.rejoinAt, f.joinAt+rejoining))
 			}
-			ready = min(ready, m.searchTime(f, searchAt, spoken, rank))
+			ready = min(ready, m.searchTime(f, failsAt, rank))
 			if !spoken && streams < mostHurried {
 				ready = min(ready, max(f.hurryAt, m.turnAt))
 			} else if spoken && f.full && rank < kept { // it would now have a place
@@ -143,17 +143,20 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 	return next, at
 }
 
-// searchTime returns when a mirror is dialled if no round comes, whatever has gone before. One that has failed since
-// the round was due, as all others have, was no good mirror then, and the promise runs anew from its return.
-func (m *Machine) searchTime(f *feed, at Millis, spoken bool, rank int) Millis {
+// searchTime returns when a mirror is dialled if no round comes, given when the client's feeds will have failed to give
+// it. One that has been down since the round was due was no good mirror then, and the promise runs anew from its return.
+func (m *Machine) searchTime(f *feed, failsAt Millis, rank int) Millis {
 	if f.spared && !f.full { // it would have had a stream, so it waits neither for patience nor for a hello taken back
 		return m.starvedAt
 	}
+	at, triedAt := min(failsAt, m.starvedAt+patience), max(f.dialledAt, f.downAt)
 	if rank >= kept && f.pause > mostPause { // a single cut may have been a restart
 		at = min(max(at, f.dialledAt+mostPause), at+fullPatience)
 	}
-	if triedAt := max(f.dialledAt, f.downAt); triedAt >= at || (!spoken && triedAt >= m.dueAt) {
+	if triedAt >= at {
 		return triedAt + searchEvery
+	} else if triedAt >= m.dueAt && failsAt > at {
+		return min(triedAt+searchEvery, failsAt)
 	}
 	return at
 }

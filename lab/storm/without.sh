@@ -28,6 +28,6 @@ polling streams s/m.polling \|\| s.spokeAt == Never/false/
 turns dial s/m.about\(turn\*/m.about(1+0*/
 leisure dial s/f.joinAt\+busy/0*busy/
 full dial s/f.full = /f.full = false \&\& /
-search dial s/m.searchTime\(f, searchAt, spoken, rank\)/max(Never, searchAt)/
+search dial s/m.searchTime\(f, failsAt, rank\)/max(Never, failsAt)/
 stagger leases s/Millis\(f.place\)/Millis(0)/
 EDITS

@@ -255,9 +255,9 @@ export class Machine {
 
   #nextDial(): { next: Feed; at: number } {
     const spoken = this.#ranked.some(hasSpoken);
-    let searchAt = this.#starvedAt + (this.#ranked.some(works) ? 0 : PATIENCE);
+    let failsAt = this.#ranked.some(works) ? this.#starvedAt : NEVER;
     for (const { stream, slack } of this.#ranked.filter(hasSpoken)) {
-      searchAt = Math.min(searchAt, Math.max(this.#starvedAt, beganAt(stream!) + SPREAD + 2 * slack));
+      failsAt = Math.min(failsAt, Math.max(this.#starvedAt, beganAt(stream!) + SPREAD + 2 * slack));
     }
     const hurries = !spoken && this.#count(hasStream) < MOST_HURRIED;
     const busy = this.#ranked.some(({ stream }) => stream && isDialling(stream)) ? STEADY : 0;
@@ -268,7 +268,7 @@ export class Machine {
       if (!f.stream) {
         let ready = Math.max(f.pausedAt, f.joinAt + busy);
         if (this.#rejoins) ready = Math.max(ready, Math.min(this.#rejoinAt, f.joinAt + REJOINING));
-        ready = Math.min(ready, this.#searchTime(f, searchAt, spoken, rank));
+        ready = Math.min(ready, this.#searchTime(f, failsAt, rank));
         if (hurries) ready = Math.min(ready, Math.max(f.hurryAt, this.#turnAt));
         else if (spoken && f.full && rank < KEPT)
           ready = Math.min(ready, Math.max(f.hurryAt, this.#last!.dialledAt + TURN + QUICK_DIAL * rank));
@@ -279,11 +279,13 @@ export class Machine {
     return { next, at };
   }
 
-  #searchTime(f: Feed, at: number, spoken: boolean, rank: number): number {
+  #searchTime(f: Feed, failsAt: number, rank: number): number {
     if (f.spared && !f.full) return this.#starvedAt;
+    let at = Math.min(failsAt, this.#starvedAt + PATIENCE);
     if (rank >= KEPT && f.pause > MOST_PAUSE) at = Math.min(Math.max(at, f.dialledAt + MOST_PAUSE), at + FULL_PATIENCE);
     const triedAt = Math.max(f.dialledAt, f.downAt);
-    return triedAt >= at || (!spoken && triedAt >= this.#dueAt) ? triedAt + SEARCH_EVERY : at;
+    if (triedAt >= at) return triedAt + SEARCH_EVERY;
+    return triedAt >= this.#dueAt && failsAt > at ? Math.min(triedAt + SEARCH_EVERY, failsAt) : at;
   }
 
   #dial(f: Feed): void {
