@@ -32,7 +32,7 @@ const (
 	oldRounds = 16384
 	// hedge is how long a reader gives a silent server before it asks another.
 	hedge = 250 * time.Millisecond
-	// stalled is how long a reader waits for two servers' handshakes before it asks more, as the Go client does.
+	// stalled is how long a reader waits for two servers' handshakes before it asks all the rest, as the Go client does.
 	stalled = 2500 * time.Millisecond
 	// promptTries follow each other at once. Further ones are a hedge apart, or readers would spin while all servers are down.
 	promptTries = 8
@@ -211,7 +211,9 @@ type reader struct {
 	tries  int       // 0 while it is free
 	hedged bool      // whether this try leaves a silent server, as the Go client does
 	paused bool      // it is about to try again
-	hellos int       // that it has left behind, and that are still unanswered
+
+	hellos  int       // that it has left behind, and that are still unanswered
+	helloAt time.Time // when the first of this read began, or zero
 	known  uint64    // the newest round that the server had served when this try began
 }
 
@@ -232,7 +234,7 @@ func (r *reader) begin(next read, now time.Time) {
 		r.conn.close()
 		r.at = r.pool.home
 	}
-	r.read, r.tries = next, 1
+	r.read, r.tries, r.helloAt = next, 1, time.Time{}
 	r.try(now)
 }
 
@@ -285,11 +287,16 @@ func (r *reader) expired() {
 		r.paused = false
 		r.try(now)
 		return
-	case !r.conn.dialled && r.hellos > 0 && now.Sub(r.sent) < stalled-hedge:
-		r.timer.Set(r.sent.Add(stalled - hedge))
+	case !r.conn.dialled && r.hellos > 0 && now.Before(r.helloAt.Add(stalled)):
+		r.timer.Set(r.helloAt.Add(stalled))
 		return
 	case !r.conn.dialled && r.leaveBehind(): // the Go client lets a handshake go on
 		r.conn = nil
+		if r.helloAt.IsZero() {
+			r.helloAt = r.sent
+		} else if r.hellos == 2 {
+			r.askAll(now)
+		}
 	case !r.hedged || !r.conn.dialled:
 		r.conn.close()
 	case !r.conn.begun && r.leaveBehind():
@@ -300,6 +307,19 @@ func (r *reader) expired() {
 		return
 	}
 	r.settle(failed, now)
+}
+
+// askAll dials the rest of a list at once, but for the last, which is the reader's next try.
+func (r *reader) askAll(now time.Time) {
+	for range r.listLength() - 3 {
+		r.moveBy(1)
+		r.try(now)
+		if r.leaveBehind() {
+			r.conn = nil
+		} else { // so the result says that the load was lighter than it should be
+			r.tally.Counts[starved]++
+		}
+	}
 }
 
 // settle ends a try, and begins the next try or the next read.
