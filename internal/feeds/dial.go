@@ -48,7 +48,7 @@ type dialling struct {
 	last     *feed  // the one that was dialled last
 	timeouts int    // dials that took too long while no feed worked, since one was quick
 
-	// An outage is the loss of all feeds after a round.
+	// An outage is the loss of all streams after a round. Leases have their own way back: see [Machine.leaseGivesWayAt].
 	rejoins    bool   // there has been one
 	awaited    uint64 // the round that will end it, or 0
 	rejoinAt   Millis // the next mirror's turn
@@ -75,7 +75,8 @@ func (m *Machine) putOffJoining() {
 	if m.count((*feed).hasSpoken) > 0 {
 		return
 	}
-	m.rejoins, m.awaited = m.dueAt != Never, m.newest+1
+	m.rejoins = m.dueAt != Never && m.count(func(f *feed) bool { return f.relied }) == 0
+	m.awaited = m.newest + 1
 	for _, f := range m.ranked {
 		f.spared = f.spared && m.rejoins
 		if !f.full {
