@@ -214,7 +214,7 @@ type reader struct {
 
 	hellos  int       // that it has left behind, and that are still unanswered
 	helloAt time.Time // when the first of this read began, or zero
-	known  uint64    // the newest round that the server had served when this try began
+	known   uint64    // the newest round that the server had served when this try began
 }
 
 func (r *reader) connect() {
