@@ -112,7 +112,7 @@ func (f *mirrorFlags) run(ctx context.Context) error {
 	return f.serve(ctx, c, host.Registry("mirror", map[string]string{"data": f.dir}))
 }
 
-// holdsGenesis reports whether the mirror's folder has the very bytes of --genesis. Any failure shows when they are loaded.
+// holdsGenesis reports whether the mirror's folder has the very bytes of --genesis. A failure shows in loading.
 func (f *mirrorFlags) holdsGenesis() bool {
 	if given, err := os.Stat(f.genesis); err != nil || !given.Mode().IsRegular() { // a pipe can be read only once
 		return false

@@ -36,7 +36,7 @@ const (
 
 	// After an outage, mirrors are joined in turn. The next waits up to so many times as long as the last dial had to, so
 	// a crowd goes as fast as its mirrors can sign. None is put off by more than rejoining.
-	yielding, rejoining Millis = 32, 60_000
+	yielding, rejoining Millis = 8, 60_000
 )
 
 // JoinTime is how long after its first feed a client has dialled all its mirrors, if handshakes take no time.
@@ -145,7 +145,7 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 }
 
 // searchTime returns when a mirror is dialled if no round comes, given when the client's feeds will have failed to give
-// it. One that has been down since the round was due was no good mirror then, and the promise runs anew from its return.
+// it. One that has been down since the round was due was no good mirror then, and the promise runs from its return.
 func (m *Machine) searchTime(f *feed, failsAt Millis, rank int) Millis {
 	if f.spared && !f.full { // it would have had a stream, so it waits neither for patience nor for a hello taken back
 		return m.starvedAt

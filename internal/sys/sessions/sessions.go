@@ -28,7 +28,8 @@ func NewCache(servers int) tls.ClientSessionCache {
 func (c *cache) Put(server string, session *tls.ClientSessionState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.failures[server]++; session != nil || c.failures[server] == lives {
+	c.failures[server]++
+	if session != nil || c.failures[server] == lives {
 		delete(c.failures, server)
 		c.ClientSessionCache.Put(server, session)
 	}

@@ -33,7 +33,7 @@ const MOST_FULL_PAUSE = 300_000;
 const PATIENCE = 1500;
 const FULL_PATIENCE = 2100;
 const SEARCH_EVERY = 3500;
-const YIELDING = 32;
+const YIELDING = 8;
 const REJOINING = 60_000;
 
 export interface Config {
