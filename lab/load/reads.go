@@ -32,8 +32,6 @@ const (
 	oldRounds = 16384
 	// hedge is how long a reader gives a silent server before it asks another.
 	hedge = 250 * time.Millisecond
-	// stalled is how long a reader waits for two servers' handshakes before it asks all the rest, as the Go client does.
-	stalled = 2500 * time.Millisecond
 	// promptTries follow each other at once. Further ones are a hedge apart, or readers would spin while all servers are down.
 	promptTries = 8
 	// maxStragglers keeps a process within its open files.
@@ -211,10 +209,7 @@ type reader struct {
 	tries  int       // 0 while it is free
 	hedged bool      // whether this try leaves a silent server, as the Go client does
 	paused bool      // it is about to try again
-
-	hellos  int       // that it has left behind, and that are still unanswered
-	helloAt time.Time // when the first of this read began, or zero
-	known   uint64    // the newest round that the server had served when this try began
+	known  uint64    // the newest round that the server had served when this try began
 }
 
 func (r *reader) connect() {
@@ -234,7 +229,7 @@ func (r *reader) begin(next read, now time.Time) {
 		r.conn.close()
 		r.at = r.pool.home
 	}
-	r.read, r.tries, r.helloAt = next, 1, time.Time{}
+	r.read, r.tries = next, 1
 	r.try(now)
 }
 
@@ -287,16 +282,6 @@ func (r *reader) expired() {
 		r.paused = false
 		r.try(now)
 		return
-	case !r.conn.dialled && r.hellos > 0 && now.Before(r.helloAt.Add(stalled)):
-		r.timer.Set(r.helloAt.Add(stalled))
-		return
-	case !r.conn.dialled && r.leaveBehind(): // the Go client lets a handshake go on
-		r.conn = nil
-		if r.helloAt.IsZero() {
-			r.helloAt = r.sent
-		} else if r.hellos == 2 {
-			r.askAll(now)
-		}
 	case !r.hedged || !r.conn.dialled:
 		r.conn.close()
 	case !r.conn.begun && r.leaveBehind():
@@ -307,19 +292,6 @@ func (r *reader) expired() {
 		return
 	}
 	r.settle(failed, now)
-}
-
-// askAll dials the rest of a list at once, but for the last, which is the reader's next try.
-func (r *reader) askAll(now time.Time) {
-	for range r.listLength() - 3 {
-		r.moveBy(1)
-		r.try(now)
-		if r.leaveBehind() {
-			r.conn = nil
-		} else { // so the result says that the load was lighter than it should be
-			r.tally.Counts[starved]++
-		}
-	}
 }
 
 // settle ends a try, and begins the next try or the next read.
@@ -395,7 +367,6 @@ type straggler struct {
 	read   read
 	known  uint64
 	timer  *eventloop.Timer
-	hello  bool // it was left in its handshake
 }
 
 // leaveBehind takes the connection from a reader, if there is room for one more.
@@ -404,10 +375,7 @@ func (r *reader) leaveBehind() bool {
 		r.stragglers.Add(-1)
 		return false
 	}
-	s := &straggler{r.worker, r, r.at, r.read, r.known, r.loop.NewTimer(r.conn.Broken), !r.conn.dialled}
-	if s.hello {
-		r.hellos++
-	}
+	s := &straggler{r.worker, r, r.at, r.read, r.known, r.loop.NewTimer(r.conn.Broken)}
 	s.timer.Set(time.Now().Add(Grace))
 	r.conn.owner = s
 	r.unfinished++
@@ -429,9 +397,6 @@ func (s *straggler) answered(c *conn, answer *response) {
 }
 
 func (s *straggler) broken(*conn) {
-	if s.hello {
-		s.reader.hellos--
-	}
 	s.timer.Stop()
 	s.stragglers.Add(-1)
 	s.finish()
