@@ -14,6 +14,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/sys/dial"
+	"tallyglass.example/tallyglass/internal/sys/sessions"
 )
 
 const (
@@ -113,7 +114,7 @@ func newTransport() *http.Transport {
 		Proxy:       http.ProxyFromEnvironment,
 		DialContext: new(dial.Dialler).Dial,
 		TLSClientConfig: &tls.Config{
-			ClientSessionCache: tls.NewLRUClientSessionCache(0),
+			ClientSessionCache: sessions.NewCache(0),
 			// The default key exchange is dearer. It keeps secrets from quantum computers, but a beacon's answers are public.
 			CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521},
 		},
@@ -126,9 +127,9 @@ func newTransport() *http.Transport {
 }
 
 // connect makes a handshake. The transport's own limits on that would count a pause of this process against the server.
-func (l *line) connect() (*connection, error) {
+func (l *line) connect(ctx context.Context) (*connection, error) {
 	c := l.client
-	ctx, cancel := context.WithCancelCause(context.Background())
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	limit := c.clock.afterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 	defer limit.stop()

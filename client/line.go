@@ -64,6 +64,7 @@ func purposeOf(ctx context.Context) purpose {
 type turn struct {
 	purpose
 	path      string
+	unwanted  <-chan struct{}
 	since     time.Duration
 	excusedAt time.Duration // until then it was waiting for a stream, and its server was not silent
 
@@ -87,6 +88,7 @@ type line struct {
 	reads, pressing list.List // of turns; the second has those that are no reads
 	lookUps         int       // of draws, that have a connection
 	dialling        int
+	hangUp          func() // on those handshakes
 	looksAgain      bool   // a timer is set for that
 	growth          growth // of the reads
 
@@ -132,7 +134,8 @@ var errQueued = fmt.Errorf("%w (this client had too many requests for it)", ErrU
 
 // await returns a turn that has a connection, until [line.giveBack].
 func (l *line) await(ctx context.Context, path string) (*turn, error) {
-	t := &turn{purpose: purposeOf(ctx), path: path, since: l.client.clock.now(), over: make(chan struct{})}
+	t := &turn{purpose: purposeOf(ctx), path: path, unwanted: ctx.Done(), since: l.client.clock.now(),
+		over: make(chan struct{})}
 	queue := &l.reads
 	if t.kind >= feeding {
 		queue = &l.pressing
@@ -206,10 +209,7 @@ func (l *line) change(apply func()) {
 	l.serve(&l.reads, now, func(t *turn) bool { return !isLookUp(t.path) || l.lookUps < mostLookUps })
 	l.serve(&l.pressing, now, func(*turn) bool { return true })
 	if l.dialling == 0 {
-		l.dialling = l.dialsDue(now)
-		for range l.dialling {
-			go l.dial()
-		}
+		l.beginDials(l.dialsDue(now))
 	}
 	if !l.looksAgain && l.reads.Len()+l.pressing.Len() > 0 {
 		l.looksAgain = true
@@ -288,19 +288,43 @@ func (l *line) dialsDue(now time.Duration) int {
 	return 0
 }
 
+func (l *line) beginDials(count int) {
+	if count == 0 {
+		return
+	}
+	ctx, hangUp := context.WithCancel(context.Background())
+	l.dialling, l.hangUp = count, hangUp
+	for range count {
+		go l.dial(ctx)
+	}
+}
+
+// withdraw hangs up on its handshakes, unless some request still waits for them.
+func (l *line) withdraw() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.endPressing(context.Canceled, func(t *turn) bool { return isClosed(t.unwanted) })
+	if l.dialling > 0 && l.reads.Len()+l.pressing.Len() == 0 {
+		l.hangUp()
+	}
+}
+
 // dial goes on when the requests have ended, since the server may have paid for the handshake already.
-func (l *line) dial() {
+func (l *line) dial(ctx context.Context) {
 	began := l.client.clock.now()
-	conn, err := l.connect()
+	conn, err := l.connect(ctx)
 	l.change(func() {
 		l.dialling--
+		if err != nil && ctx.Err() != nil { // the server has not failed those who have come since
+			return
+		}
 		if err != nil && l.forReads() == 0 && !wasShed(err, l.client.clock.now()-began) {
 			l.redialAt = 0 // a refusal costs nothing, and the next read should have it at once
 			endAll(&l.reads, err)
 		}
 		l.dialledAt = l.client.clock.now()
-		if err != nil {
-			endAll(&l.pressing, err)
+		if err != nil { // a stream keeps its turn for a connection that reads have borrowed
+			l.endPressing(err, func(t *turn) bool { return t.kind != feeding || l.forReads() == 0 })
 			return
 		}
 		// The least counts, since an overloaded server drops packets, which are sent again a second later.
@@ -310,6 +334,16 @@ func (l *line) dial() {
 		// With a handshake for each hearing, a distant server would never be heard in time.
 		conn.use(0, l.handshake > hedge/2)
 	})
+}
+
+func (l *line) endPressing(err error, ends func(*turn) bool) {
+	for next := l.pressing.Front(); next != nil; {
+		place := next
+		next = next.Next()
+		if ends(place.Value.(*turn)) {
+			end(&l.pressing, place, err)
+		}
+	}
 }
 
 // wasShed reports whether a server kept a handshake waiting and then hung up, as a mirror does when a crowd arrives.

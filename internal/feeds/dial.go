@@ -16,6 +16,7 @@ const (
 
 	turn        Millis = 600 // a hurried dial waits about this long for each under way, unless the last is refused
 	mostHurried int    = 3   // under way at once
+	crowdTurns  Millis = 3   // are waited for a mirror that was down, since its whole crowd is coming back
 	// A crowd has leisure to get its first feeds, and then spreads its other handshakes over joining.
 	leisure, joining Millis = 5000, 8500
 
@@ -32,6 +33,10 @@ const (
 	// is searched only when the promise is about to be broken.
 	fullPatience Millis = 2100
 	searchEvery  Millis = 3500
+
+	// After an outage, mirrors are joined in turn. The next waits up to so many times as long as the last dial had to, so
+	// a crowd goes as fast as its mirrors can sign. None is put off by more than rejoining.
+	yielding, rejoining Millis = 8, 60_000
 )
 
 // JoinTime is how long after its first feed a client has dialled all its mirrors, if handshakes take no time.
@@ -42,17 +47,26 @@ type dialling struct {
 	turnAt   Millis // no hurried dial begins sooner
 	last     *feed  // the one that was dialled last
 	timeouts int    // dials that took too long while no feed worked, since one was quick
+
+	// An outage is the loss of all streams after a round. Leases have their own way back: see [Machine.leaseGivesWayAt].
+	rejoins    bool   // there has been one
+	awaited    uint64 // the round that will end it, or 0
+	rejoinAt   Millis // the next mirror's turn
+	withdrawAt Millis // no hellos are taken back sooner
 }
 
 // A redial says when a mirror may be dialled, and for how long.
 type redial struct {
 	dialledAt Millis
+	downAt    Millis // when it last refused a dial, or cut a stream that owed an overdue round
 	dialLimit Millis
+	quickest  Millis // of its dials; what another takes beyond that, it has spent waiting
 	full      bool   // as it seemed at its last loss
 	pause     Millis // about how long that called for
 	hurryAt   Millis // when the pause ends for a client in a hurry,
 	pausedAt  Millis // and for another
 	joinAt    Millis // until then the mirror is left to the crowd's first handshakes
+	spared    bool   // it has not been dialled since the round that ended an outage
 }
 
 // putOffJoining is for a client that has no feed, as the rest of its crowd may not. Its mirrors are then not to blame
@@ -61,7 +75,10 @@ func (m *Machine) putOffJoining() {
 	if m.count((*feed).hasSpoken) > 0 {
 		return
 	}
+	m.rejoins = m.dueAt != Never && m.count(func(f *feed) bool { return f.relied }) == 0
+	m.awaited = m.newest + 1
 	for _, f := range m.ranked {
+		f.spared = f.spared && m.rejoins
 		if !f.full {
 			f.pausedAt = f.hurryAt
 		}
@@ -87,12 +104,12 @@ func (m *Machine) dialAllDue() Millis {
 
 // nextDial returns the mirror that the client would join, search or hurry to soonest, and when.
 func (m *Machine) nextDial() (next *feed, at Millis) {
-	searchAt, spoken, streams, busy := m.starvedAt+patience, false, 0, Millis(0)
+	failsAt, spoken, streams, busy := Never, false, 0, Millis(0)
 	for _, f := range m.ranked {
 		if f.works() {
-			spoken, searchAt = true, m.starvedAt
-		} else if f.hasSpoken() { // a new stream has a round trip in which to give the round
-			spoken, searchAt = true, min(searchAt, max(m.starvedAt, f.stream.askedAt+spread+2*f.slack))
+			spoken, failsAt = true, m.starvedAt
+		} else if f.hasSpoken() { // a new stream has a round trip in which to give the round, however late its head was
+			spoken, failsAt = true, min(failsAt, max(m.starvedAt, f.stream.beganAt()+spread+2*f.slack))
 		}
 		if f.stream != nil {
 			streams++
@@ -108,7 +125,11 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 			f.joinAt = m.now + leisure + m.below(joining)
 		}
 		if f.stream == nil {
-			ready := min(max(f.pausedAt, f.joinAt+busy), m.searchTime(f, searchAt, spoken, rank))
+			ready := max(f.pausedAt, f.joinAt+busy)
+			if m.rejoins {
+				ready = max(ready, min(m.rejoinAt, f.joinAt+rejoining))
+			}
+			ready = min(ready, m.searchTime(f, failsAt, rank))
 			if !spoken && streams < mostHurried {
 				ready = min(ready, max(f.hurryAt, m.turnAt))
 			} else if spoken && f.full && rank < kept { // it would now have a place
@@ -123,14 +144,20 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 	return next, at
 }
 
-// searchTime returns when a mirror is dialled if no round comes, whatever has gone before. One that has failed since
-// the round was due, as all others have, was no good mirror then, and the promise runs anew from its return.
-func (m *Machine) searchTime(f *feed, at Millis, spoken bool, rank int) Millis {
+// searchTime returns when a mirror is dialled if no round comes, given when the client's feeds will have failed to give
+// it. One that has been down since the round was due was no good mirror then, and the promise runs from its return.
+func (m *Machine) searchTime(f *feed, failsAt Millis, rank int) Millis {
+	if f.spared && !f.full { // it would have had a stream, so it waits neither for patience nor for a hello taken back
+		return m.starvedAt
+	}
+	at, triedAt := min(failsAt, m.starvedAt+patience), max(f.dialledAt, f.downAt)
 	if rank >= kept && f.pause > mostPause { // a single cut may have been a restart
 		at = min(max(at, f.dialledAt+mostPause), at+fullPatience)
 	}
-	if f.dialledAt >= at || (!spoken && f.dialledAt >= m.dueAt) {
-		return f.dialledAt + searchEvery
+	if triedAt >= at {
+		return triedAt + searchEvery
+	} else if triedAt >= m.dueAt && failsAt > at {
+		return min(triedAt+searchEvery, failsAt)
 	}
 	return at
 }
@@ -139,9 +166,33 @@ func (m *Machine) dial(f *feed) {
 	// If every mirror is too slow, the client's own link may be, and it would otherwise never get a stream.
 	limit := f.dialLimit + quickDial*Millis(min(m.timeouts/m.config.Mirrors, mostStretch))
 	f.stream = &stream{deadline: m.now + limit, askedAt: Never, spokeAt: Never, polls: m.polling}
-	streams := min(m.count(func(other *feed) bool { return other.stream != nil }), mostHurried)
-	f.dialledAt, m.last, m.turnAt = m.now, f, m.now+m.about(turn*Millis(streams))
+	turns := Millis(min(m.count(func(other *feed) bool { return other.stream != nil }), mostHurried))
+	if f.downAt >= m.dueAt {
+		turns *= crowdTurns
+	}
+	f.dialledAt, m.last, m.turnAt = m.now, f, m.now+m.about(turn*turns)
+	f.spared, m.rejoinAt = false, m.now+joining
 	m.do(Action{Kind: Dial, Mirror: f.mirror})
+}
+
+// endOutage waits for a feed and a round. The client's other hellos would then only keep its crowd from their first, so
+// it takes them back. It does that rarely, or a liar could keep all others out by cutting its stream after each round.
+func (m *Machine) endOutage() {
+	if !m.rejoins || m.awaited == 0 || m.newest < m.awaited || m.count((*feed).works) == 0 {
+		return
+	}
+	withdraws := m.now >= m.withdrawAt
+	if withdraws {
+		m.withdrawAt = m.now + mostPause
+	}
+	m.awaited = 0
+	for _, f := range m.ranked {
+		if withdraws && f.stream != nil && f.stream.isDialling() && f.joinAt > m.now {
+			f.stream = nil
+			m.do(Action{Kind: Close, Mirror: f.mirror, Surplus: true})
+		}
+		f.spared = f.stream == nil
+	}
 }
 
 func (m *Machine) noteHandshake(f *feed) {
@@ -150,6 +201,16 @@ func (m *Machine) noteHandshake(f *feed) {
 		m.timeouts = 0
 	}
 	f.slack, f.dialLimit = min(took/2, mostSlack), min(quickDial+2*took, slowDial)
+	f.quickest = min(f.quickest, took)
+	if !m.rejoins {
+		return
+	}
+	wait := min(1+yielding*(took-f.quickest), joining)
+	if m.count((*feed).hasSpoken) == 0 { // the second feed comes no later than at a start
+		m.rejoinAt = m.now + leisure + m.below(wait)
+	} else {
+		m.rejoinAt = m.now + m.about(wait)
+	}
 }
 
 // drop gives up a stream that has failed, and plans the next dial. A pause binds no other mirror, or one liar could
@@ -176,7 +237,7 @@ func (m *Machine) drop(f *feed) {
 		f.pausedAt = f.hurryAt
 	}
 	if s.isDialling() && f == m.last {
-		m.turnAt = m.now
+		m.turnAt, m.rejoinAt = m.now, m.now
 	}
 	m.putOffJoining()
 }
