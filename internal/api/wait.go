@@ -53,6 +53,7 @@ func (s *server) broadcastRounds(ctx context.Context) {
 		s.broadcaster.Announce(s.Chain.Newest().Number)
 		readers := s.broadcaster.Advance(head.Round+1, s.renderBroadcast)
 		s.Notes.Served(head.Round, readers)
+		s.broadcaster.Expect(s.Chain.Due(head.Round + 1).Sub(s.Now()))
 		select {
 		case <-head.Changed:
 		case <-ctx.Done():

@@ -6,15 +6,17 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/httpd/socket"
+	"tallyglass.example/tallyglass/internal/sys/background"
 )
 
 // A Broadcaster delivers each of a series of numbered items to all who wait for it. A waiter has no goroutine.
 //
 // Rank 0 is written to at once, on every core. The other ranks expect the item from elsewhere first, so each
-// waits for its time, and shares the cores with requests. journal/sending-by-rank.md has the reasons.
+// waits for its time, and then gives way to requests. journal/sending-by-rank.md has the reasons.
 type Broadcaster struct {
 	// RankStep is the time from the start of one rank to that of the next. SecondsWithin is how long after
 	// the last [First] every [Second] is to be served. Both must be set before any other use.
@@ -29,19 +31,16 @@ type Broadcaster struct {
 	advanced chan struct{} // is closed, and replaced, at the end of each Advance
 
 	writing sync.RWMutex // is locked during a rank's head start, for which requests and handshakes pause
+
+	dueAt, firstsTakenAt atomic.Int64 // by [clock]; see [Broadcaster.inRush]
+	giveWay              func()
 }
-
-// headStart is the longest that rank 0 has the cores to itself. On a busy server, requests would otherwise
-// share them with the writes, which makes the item late and clears their own queue no sooner.
-const headStart = 50 * time.Millisecond
-
-// lateRank is how long after its time a rank gets a head start too. A client gives up a stream whose
-// item is three times as late, and its next handshake would add to the load that made it so.
-const lateRank = 250 * time.Millisecond
 
 // NewBroadcaster returns a broadcaster whose first item is number 0.
 func NewBroadcaster(m *Metrics) *Broadcaster {
-	return &Broadcaster{metrics: m, cohorts: map[wish]*cohort{}, advanced: make(chan struct{})}
+	b := &Broadcaster{metrics: m, cohorts: map[wish]*cohort{}, advanced: make(chan struct{}), giveWay: background.GiveWay}
+	b.firstsTakenAt.Store(math.MinInt64)
+	return b
 }
 
 // A wave is the waiters for one item in one rank or role, in the order of their turns.
@@ -74,6 +73,7 @@ func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][
 	}
 	if firsts != nil {
 		b.sendFirsts(firsts)
+		b.firstsTakenAt.Store(int64(clock() + b.RankStep))
 	}
 	if ranks != nil {
 		go b.sendRanks(ranks, began)
@@ -135,11 +135,13 @@ func (b *Broadcaster) sendFirsts(waves []*wave) {
 	}
 }
 
-// sendRanks holds no waiter back beyond the end of its wait, after which its client would take the server for dead.
+// sendRanks begins no rank in the rush of first copies. But it holds no waiter back beyond the end of its wait, after
+// which its client would take the server for dead.
 func (b *Broadcaster) sendRanks(waves []*wave, began time.Duration) {
+	earliest := time.Duration(b.firstsTakenAt.Load())
 	for i, v := range waves {
 		latest := slices.MinFunc(waves[i:], func(a, b *wave) int { return cmp.Compare(a.end, b.end) }).end
-		begin := min(latest, began+b.RankStep*time.Duration(v.others()))
+		begin := min(latest, max(earliest, began+b.RankStep*time.Duration(v.others())))
 		if clock() < begin+lateRank {
 			b.sendAt(begin, v)
 		} else {
@@ -165,6 +167,7 @@ func (b *Broadcaster) sendAt(begin time.Duration, v *wave) (finished <-chan stru
 	time.Sleep(begin - clock())
 	v.workers = spareCores()
 	return forEach(len(v.conns), v.workers, func(w *socket.Worker, i int) {
+		b.giveWayToRequests(v, i, begin)
 		if i%batch == 0 {
 			b.awaitWrites() // in a backlog, the next item's rank 0 may be due already
 		}
@@ -185,10 +188,4 @@ func (v *wave) serve(w *socket.Worker, i int) {
 		w = nil
 	}
 	c.Serve(w)
-}
-
-// awaitWrites returns once no rank has a head start.
-func (b *Broadcaster) awaitWrites() {
-	b.writing.RLock()
-	defer b.writing.RUnlock()
 }

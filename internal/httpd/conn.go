@@ -155,6 +155,7 @@ func (c *Conn) Serve(w *socket.Worker) {
 			c.endpoint.loans.review(c)
 			c.noteFootprint()
 			c.giveWayToCrowd()
+			c.endpoint.broadcaster.giveWayToFirsts()
 		} else {
 			c.waiter.then = nil
 			c.finish(then.Resume(c.waiter.served))
