@@ -65,8 +65,9 @@ func (b *bench) arrangeServers() error {
 		return b.pin()
 	}
 	// The devnet gives all mirrors the same share of the cores, but an operator would give a busy one more.
+	// The kernel shares full cores by thread, so that takes threads in proportion to its work, and the others have two.
 	for i, p := range b.targets[:min(b.Load.Busy, len(b.targets))] {
-		p.Argv = slices.Insert(p.Argv, 0, "env", fmt.Sprint("GOMAXPROCS=", b.threads(i)))
+		p.Argv = slices.Insert(p.Argv, 0, "env", fmt.Sprint("GOMAXPROCS=", 2*b.threads(i)))
 	}
 	return nil
 }
