@@ -18,8 +18,8 @@ import (
 // Rank 0 is written to at once, on every core. The other ranks expect the item from elsewhere first, so each
 // waits for its time, and then gives way to requests. journal/sending-by-rank.md has the reasons.
 type Broadcaster struct {
-	// RankStep is the time from the start of one rank to that of the next. SecondsWithin is how long after
-	// the last [First] every [Second] is to be served. Both must be set before any other use.
+	// RankStep is the time from the end of rank 0 to the start of rank 1, and from each start to the next. SecondsWithin is
+	// how long after the last [First] every [Second] is to be served. Both must be set before any other use.
 	RankStep, SecondsWithin time.Duration
 
 	metrics *Metrics
@@ -56,7 +56,6 @@ type wave struct {
 // render gives an item's bytes in each form. Calls must not overlap.
 func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][]byte, err error)) (served int) {
 	defer b.endAdvance()
-	began := clock()
 	var firsts, ranks, roles []*wave
 	for _, v := range b.takeWaves(next) {
 		if forms, err := render(v.number); err == nil {
@@ -76,7 +75,7 @@ func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][
 		b.firstsTakenAt.Store(int64(clock() + b.RankStep))
 	}
 	if ranks != nil {
-		go b.sendRanks(ranks, began)
+		go b.sendRanks(ranks, clock())
 	}
 	if roles != nil {
 		go b.sendRoles(roles, clock())
@@ -135,13 +134,12 @@ func (b *Broadcaster) sendFirsts(waves []*wave) {
 	}
 }
 
-// sendRanks begins no rank in the rush of first copies. But it holds no waiter back beyond the end of its wait, after
-// which its client would take the server for dead.
-func (b *Broadcaster) sendRanks(waves []*wave, began time.Duration) {
-	earliest := time.Duration(b.firstsTakenAt.Load())
+// sendRanks counts from the end of rank 0, so ranks come later where that took long. But it holds no waiter back
+// beyond the end of its wait, after which its client would take the server for dead.
+func (b *Broadcaster) sendRanks(waves []*wave, firstsDone time.Duration) {
 	for i, v := range waves {
 		latest := slices.MinFunc(waves[i:], func(a, b *wave) int { return cmp.Compare(a.end, b.end) }).end
-		begin := min(latest, max(earliest, began+b.RankStep*time.Duration(v.others())))
+		begin := min(latest, firstsDone+b.RankStep*time.Duration(v.others()))
 		if clock() < begin+lateRank {
 			b.sendAt(begin, v)
 		} else {

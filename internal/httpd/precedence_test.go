@@ -86,19 +86,21 @@ func TestARankGivesWayUnlessItIsTheSecondOrOverdue(t *testing.T) {
 	}
 }
 
-// Rank 0 takes so long that the times of ranks 1 and 2 have passed, but not that of rank 7.
-func TestNoRankBeginsUntilAStepAfterTheFirstCopies(t *testing.T) {
+func TestRanksCountFromTheEndOfTheFirstCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const slow = 3 * testStep
 		s := newRushServer(t, func(int) {})
-		waiters := []*testClient{s.dial().ask("/1"), s.dial().ask("/2"), s.dial().ask("/7")}
+		first, later := s.dial().ask("/0"), map[time.Duration]*testClient{1: s.dial().ask("/1"), 7: s.dial().ask("/7")}
 		synctest.Wait()
 		began := clock()
-		s.broadcaster.firstsTakenAt.Store(int64(began + slow + testStep))
-		s.broadcast(1, []byte("one"))
-		for i, want := range []time.Duration{slow + testStep, slow + testStep, 7 * testStep} {
-			if waiters[i].want("one"); clock()-began != want {
-				t.Errorf("waiter %d had its item after %v, want %v", i, clock()-began, want)
+		go s.broadcaster.Advance(2, func(uint64) ([][]byte, error) {
+			time.Sleep(testStep) // which stands for a crowd in rank 0
+			return [][]byte{NewDocument([]byte("one"), binaryType).Answer(CacheAsk)}, nil
+		})
+		first.want("one")
+		firstsDone := clock()
+		for _, rank := range []time.Duration{1, 7} {
+			if later[rank].want("one"); clock()-firstsDone != rank*testStep {
+				t.Errorf("rank %d came after %v, and rank 0 after %v", rank, clock()-began, firstsDone-began)
 			}
 		}
 	})
