@@ -55,6 +55,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [What several machines showed](several-machines.md) (version 2)
 - [Three hundred members, and a thousand](three-hundred-members.md)
 - [Where the time goes](where-the-time-goes.md): the servers' own notes, and the table of the brief's load
+- [First copies first](first-copies-first.md): who gets full cores, and the table after that change
 - [Probing one machine](probing-one-machine.md): what sets the lag, and the return after a crash
 - [Lag in five regions](five-regions.md): distance, and what five changes gained
 

@@ -6,6 +6,8 @@ With compact events but all ranks sent at once, eight mirrors on four cores kept
 Figures are from `experiments/copies/run.sh`, with 15,000 streams over loopback, which charges the receiver's kernel work to the sender. Unless it says otherwise, they are single runs on a busy virtual machine.
 
 ## When each rank is written
+The pauses have [since changed](first-copies-first.md).
+
 | option | verdict |
 | --- | --- |
 | all at once, in order | Built first. It is best for a lone mirror with no reads, but later ranks take the cores from the rush of reads, and from other mirrors on the machine. |
