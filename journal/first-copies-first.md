@@ -117,4 +117,7 @@ The same for the load made a copy 15% cheaper and a read 5%, in one pair of prof
 ## The costs
 - Reads may pause for 150 ms in each round, where a stranger holds enough streams of rank 0. The mirrors took 0.5 to 1.4 cores more in the first runs above, which is about what runs differ by.
 - If its first mirror fails, a client's round is later by as long as the second one's rank 0 takes.
-COSTS
+  On four cores, with 5,000 waiters and 37,500 reads a second, the first of 42% of them died, hung or withheld. The slowest waiter then took 312, 225 and 327, and 92 in health, so **P31's 250 held with little to spare.**
+  Before, it took 301, 214 and 280, and 209 in health. The slowest real client took 233, and 149 before. Those are single runs, in which the host took 11% and 3.5%. Faults were not played at full size.
+- Floods cost no more. Under `floods.sh` with pipelined requests, and with readers that do not read, lag p99 was 48 and 45, against 48 and 47 before. A newcomer's first answer took 46 and 33, against 35 and 44.
+- A busy program on the same cores now gets more of them from reads, for at most 165 ms and a step after each round. That is only argued.
