@@ -23,7 +23,6 @@ The new runs also give the busy mirrors eight threads and not four, which by its
 | 2a2a6908, where ranks still counted from the start of rank 0 | 54; **128** | 115 | 606; 428 | 0 | 1,478 |
 | 001d6146, before | 65; **190** | 182 | 795; 520 | 1,255 | 75,230 |
 | 2a2a6908 | 55; **139** | 113 | 1,065; 578 | 366 | 3,154 |
-FINALROWS
 
 ## Where the time goes now
 This is the third run above. Lag p99 was 139, and the limit 35: 9.3 to a mirror's disk, and 40,192 copies of 20.5 µs on 32 cores. The waiters' own reading adds 19 (calculated).

@@ -18,8 +18,8 @@ import (
 // Rank 0 is written to at once, on every core. The other ranks expect the item from elsewhere first, so each
 // waits for its time, and then gives way to requests. journal/sending-by-rank.md has the reasons.
 type Broadcaster struct {
-	// RankStep is the time from the end of rank 0 to the start of rank 1, and from each start to the next. SecondsWithin is
-	// how long after the last [First] every [Second] is to be served. Both must be set before any other use.
+	// RankStep is the time from the end of rank 0 to the start of rank 1, and from each start to the next. SecondsWithin
+	// is how long after the last [First] every [Second] is to be served. Both must be set before any other use.
 	RankStep, SecondsWithin time.Duration
 
 	metrics *Metrics

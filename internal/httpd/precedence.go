@@ -7,8 +7,8 @@ import (
 
 // First copies come before requests, and requests before the copies of later ranks. Whatever comes later gives its
 // core away now and then, to any thread that waits for it. So the order also holds towards the machine's other
-// processes, such as a proxy that has the first copies to pass on, and it costs nothing on cores that are the server's own.
-// journal/first-copies-first.md has the figures.
+// processes, such as a proxy that has the first copies to pass on, and it costs nothing on cores that are the
+// server's own. journal/first-copies-first.md has the figures.
 
 const (
 	// headStart is the longest that requests pause for a rank, well short of the time after which a client asks
@@ -28,7 +28,8 @@ const (
 // Expect says in how long the next item is due.
 func (b *Broadcaster) Expect(in time.Duration) { b.dueAt.Store(int64(clock() + in)) }
 
-// inRush reports whether first copies are on their way: to this server, or from it to readers who have a step to take them.
+// inRush reports whether first copies are on their way: to this server, or from it to readers, who get
+// a step to take them.
 func (b *Broadcaster) inRush(now time.Duration) bool {
 	due := time.Duration(b.dueAt.Load())
 	return (due <= now && now < due+rushSteps*b.RankStep) || now < time.Duration(b.firstsTakenAt.Load())
