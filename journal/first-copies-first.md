@@ -15,7 +15,7 @@ A yield orders the whole machine with no privilege, and holds no lock. On a mirr
 Later ranks [yielded once before](bugs/KB21-briefs-load-loses-reads.md), until clients gave their streams up. Now their lateness counts from each rank's own time, and the pause of reads stands behind it.
 
 ## Whole runs
-This is [the same command](where-the-time-goes.md#the-first-table-the-briefs-load) on 32 EPYC cores, with the load generator unchanged. No answer was wrong, no read lost and no delivery missed. The host took 0.1% at most in the first three.
+This is [the same command](where-the-time-goes.md#the-first-table-the-briefs-load) on 32 EPYC cores, with the load generator unchanged. No answer was wrong, no read lost and no delivery missed. The host took 0.1% at most.
 The new runs also give the busy mirrors eight threads and not four, which by itself gained nothing.
 
 | code | lag p50; p99 | the median round's lag p99 | read p99; the median round's | streams given up | a later rank led |
@@ -23,6 +23,10 @@ The new runs also give the busy mirrors eight threads and not four, which by its
 | 2a2a6908, where ranks still counted from the start of rank 0 | 54; **128** | 115 | 606; 428 | 0 | 1,478 |
 | 001d6146, before | 65; **190** | 182 | 795; 520 | 1,255 | 75,230 |
 | 2a2a6908 | 55; **139** | 113 | 1,065; 578 | 366 | 3,154 |
+| **7c745926, as shipped** | 52; **112** | 102 | 803; 408 | 40 | 1,335 |
+| **7c745926** | 53; **121** | 105 | 1,065; 467 | 7 | 1,540 |
+
+The last two ran on another such machine, with no run of the old code between them. So the aim for lag was met in one run of two, and not in three of three.
 
 ## Where the time goes now
 This is the third run above. Lag p99 was 139, and the limit 35: 9.3 to a mirror's disk, and 40,192 copies of 20.5 µs on 32 cores. The waiters' own reading adds 19 (calculated).
