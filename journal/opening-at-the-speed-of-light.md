@@ -5,7 +5,7 @@ every chosen upstream freezes? What does keeping far members active gain by itse
 
 **The head start takes 30 to 50 ms off the median in every case, and no answer was wrong. But the required figures were missed,** except with bursts of loss. The medians miss by 2 or 3 ms, and the p99s by far.
 The hosts of these virtual machines took up to half of some of them, and that sets the p99 of old and new alike. Without the periods in which a mirror's machine was so disturbed,
-one run met every required figure, and the last missed with 39 dead. **The freeze needs both changes:** the head start alone gains nothing there.
+one run met every required figure, and the last missed with 39 dead, and the freeze's median by a hair. **The freeze needs both changes:** the head start alone gains nothing there.
 
 Times are ms after the due time, and are measured unless they are called calculated. *Old* rounds have no early shares, and *new* ones do.
 
@@ -23,13 +23,13 @@ The round trips were the laboratory's, from 70 to 200 ms. Clocks were corrected 
 | 1 | the first working head start | 6.1; 92 | none | none |
 | 2 | a later one, on the calmest 40 of 64 machines | 6.7; 101 | none | **45,905** |
 | 3 | the same, with far members left quiet | 4.7; 71 | none | **671,393** |
-| 4 | the finished one, with eight of the mirrors' machines exchanged | 7.6; 114 | none | **239,430** |
+| 4 | the finished one, with seven of the mirrors' machines exchanged | 7.6; 114 | none | **239,430** |
 
 **So the benchmark fails runs 2 to 4.** Every lost read was at a machine of which the host took about half, for minutes, and was never sent. The load's connections were all in use there.
 
 - A p99 rests on 20 to 50 rounds, and on 4 to 10 for the freeze. Take differences under 15 for noise, and under 40 where the hosts decide.
 - *Calm* figures leave out a mirror's deliveries of each period in which the host took 5% or more of its machine. That keeps 43 to 74% of them, or 28 to 55% in run 3.
-  The rule was made after run 2. It looks at no lag, but it changes the mix of regions, which moves a median by up to 10. It does not remove disturbed members.
+  The rule was made after run 2. It looks at no lag, but it changes the mix of regions, which moves a median by up to 11, or 28 in run 3. It does not remove disturbed members.
 - A burst cuts one machine off from all others for 20 ms, in both directions. Clients lost no packets.
 
 ## The result
@@ -71,7 +71,7 @@ The kernel times that trip as a link comes up, so a wait for a core cannot pass 
 **It does nothing off Linux, or behind a proxy that ends TCP nearby.** The laboratory's own `--regions` is such a proxy, so only these runs showed it at work: all 120 members were active.
 
 This table gives each change's gain by itself. The first two columns are of run 3, and the others of run 2, on the same machines. A cell has the p50 and p90 of when mirrors had the round, less their region's limit,
-which a mirror's own host hardly disturbs. The limit is 38 shorter in a new healthy round, and 28 in the others, as a mean over the regions (calculated). The waiters' calm p50/p99 follow.
+which a mirror's own host hardly disturbs. The limit is 40 shorter in a new healthy round, and 28 in the others, as a mean over the regions (calculated). The waiters' calm p50/p99 follow.
 
 | | neither | head start | far members active | both |
 | --- | --- | --- | --- | --- |
@@ -81,7 +81,7 @@ which a mirror's own host hardly disturbs. The limit is 38 shorter in a new heal
 | in bursts | 11, 24; 117/160 | 7, 18; 84/121 | 12, 26; 120/162 | 8, 13; 87/120 |
 | **the freeze** | 46, 89; 137/234 | 58, 109; 156/217 | 14, 22; 120/141 | **10, 18; 87/123** |
 
-So activity takes 70 to 90 off the freeze's tail, and costs mirrors up to 5 at the median elsewhere. In run 3 no active member outlived a freeze. To repeat it, members there turned quiet after two rounds.
+So activity takes about 90 off the freeze's p99, and costs mirrors up to 5 at the median elsewhere. In run 3 no active member outlived a freeze. To repeat it, members there turned quiet after two rounds.
 
 ## Where the time goes
 This is run 4, by the servers' own notes. The hardware's limit adds, to the quickest store at the worst mirror, the CPU time of its 1,668 writes over two cores.
@@ -114,7 +114,7 @@ Each leg has its mean over the quickest 90% of the ways to a mirror's readers, a
 | rounds in which the last was a slower machine | 41 of 50 | 38 of 50 | 33 of 40 | 33 of 40 | 9 of 10 | 8 of 10 |
 
 **What stands in the way**
-1. **A mirror that has no core.** In health, every mirror had every new round within 89. One machine lost 49% of its time, and its waiters' p99 was 401. The three that lost 3% or less had 88 to 92, the farthest among them.
+1. **A mirror that has no core.** In health, every mirror had every new round within 89. One machine lost 49% of its time, and its waiters' p99 was 401. The one that lost least had 90. The farthest region's two lost 3%, and had 92 and 137.
 2. **The broadcast.** Distance is 40 in the median region, or 70 with 39 dead. The way to a mirror adds 8 to 10, its check and sync 3, and half a broadcast and verifying about 11.
    That makes 63 and 93 on calm machines (calculated), so the required medians have almost no slack. Only the broadcast is large, and it needs more cores or cheaper writes.
 3. **With 39 dead, every early share is needed.** The farthest has 75 to spare, and its check must be over 25 before the due time. In run 4, two members' machines in Europe lost 22%.
