@@ -25,9 +25,9 @@ type ledger struct {
 	values           firsts[uint64, spec.Opening]
 
 	// Honest members only.
-	signers, resumed memberSets // by height
-	released         memberSets // by round
-	releasedEarly    memberSets // the same, under a mask
+	signers, resumed memberSets              // by height
+	released         memberSets              // by round
+	releasedEarly    map[[32]byte]memberSets // the same, by mask key
 	votedAt          map[int]time.Time
 	restored         map[int]bool // they have had an old record that nobody could prove old
 	copiedAt         memberSets   // by height: they have had an old record that had begun to vote there
@@ -69,7 +69,8 @@ func newLedger() ledger {
 		headers: firsts[uint64, spec.Hash]{}, rounds: firsts[uint64, string]{}, seeds: firsts[uint64, string]{},
 		ballots: firsts[seat, wire.Ballot]{}, signatures: firsts[seat, string]{},
 		signers: memberSets{}, resumed: memberSets{}, released: memberSets{}, votedAt: map[int]time.Time{},
-		values: firsts[uint64, spec.Opening]{}, restored: map[int]bool{}, copiedAt: memberSets{}, releasedEarly: memberSets{},
+		values: firsts[uint64, spec.Opening]{}, restored: map[int]bool{}, copiedAt: memberSets{},
+		releasedEarly: map[[32]byte]memberSets{},
 	}
 }
 
@@ -124,7 +125,7 @@ func (s *simulation) checkSent(p *process, message wire.Message, to []int) {
 			s.complain(doubleVote, "%v signed two blocks at height %d", p, m.Height)
 		}
 	case *wire.EarlyShare:
-		s.checkEarlyShare(p, m.Round)
+		s.checkEarlyShare(p, m.Round, m.Key)
 	case *wire.RevealedShares:
 		for i := range uint64(len(m.Points) / curve.WideG1Size) {
 			s.checkShare(p, m.First+i)

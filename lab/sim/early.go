@@ -10,15 +10,18 @@ import (
 func (s *simulation) headStart() time.Duration { return min(200*time.Millisecond, s.Period()/2) }
 
 // couldOpen reports whether what honest members have sent lets anybody open a round, with the colluders'
-// help. That takes q plain shares, or else q early ones and 2q − n plain ones.
+// help. That takes q plain shares, or else q early ones under one key and 2q − n plain ones.
 func (s *simulation) couldOpen(c *spec.Committee, round uint64) bool {
-	plain, early := len(s.released[round])+s.colludersIn(c), len(s.releasedEarly[round])+s.colludersIn(c)
+	plain, early := len(s.released[round])+s.colludersIn(c), 0
+	for _, underKey := range s.releasedEarly {
+		early = max(early, len(underKey[round])+s.colludersIn(c))
+	}
 	return plain >= c.Quorum() || (early >= c.Quorum() && plain >= 2*c.Quorum()-c.Size())
 }
 
 // checkEarlyShare allows an early share only in the head start by its sender's clock, whatever others have sent.
 // Its round must be sealed, and must be the oldest that nobody could open.
-func (s *simulation) checkEarlyShare(p *process, round uint64) {
+func (s *simulation) checkEarlyShare(p *process, round uint64, key [32]byte) {
 	s.checkSealed(p, round)
 	if ahead := s.Due(round).Sub(p.now()); ahead <= 0 || ahead > s.headStart() {
 		s.fail(earlyShare, "%v sent an early share of round %d %v before it was due", p, round, ahead)
@@ -26,7 +29,10 @@ func (s *simulation) checkEarlyShare(p *process, round uint64) {
 	if round > 1 && !s.couldOpen(s.lineage.CommitteeOfRound(round-1), round-1) {
 		s.fail(earlyShare, "%v sent an early share of round %d before the one before could be opened", p, round)
 	}
-	s.releasedEarly.add(round, p.member)
+	if s.releasedEarly[key] == nil {
+		s.releasedEarly[key] = memberSets{}
+	}
+	s.releasedEarly[key].add(round, p.member)
 	s.result.Counts["early shares"]++
 }
 
