@@ -96,11 +96,45 @@ The same rule keeps early shares from leaving during an upgrade, until they can 
 
 | check | before | now |
 | --- | --- | --- |
-| The simulation's "this round could be opened", which excuses a plain share before its sender's due time, and lets the next committee begin | q plain shares have left | that, or q early and t plain ones |
+| The simulation's "this round could be opened", which excuses a plain share before its sender's due time, and lets the next committee begin | q plain shares have left | that, or q early ones under one key and t plain ones |
 | P23 in `lab/check`, `lab/check/blackbox` and `lab/promises` | no round that is due after the halt began | none that is due over 200 ms after it, or half a period if that is less |
 
 The simulation also gained two checks. An early share leaves only in the head start, and nobody holds a round that could not be opened. It finds both planted flaws (`masks-counted` and `masks-too-soon`) within three schedules.
 The weakened schemes, with no ID in the base and with a threshold of f, are beaten in the tests of `internal/crypto/mask`, by attackers that the real scheme withstands.
+
+## A second reading of the secrecy
+
+The argument was read against the code, separately from its writing. No way was found to learn a round early with right clocks, or to get a wrong value. This is a reading and some tests, and no proof.
+
+| tried | outcome |
+| --- | --- |
+| Sign an honest part as one's own, so that its victims publish their pads' signatures. | They are for another name, and unpad nothing honest (tested). |
+| Cancel the honest commitments, or hide errors in a sum. | The values then fail to fit, or the key is as good as any. The simulator needs only the padded values (argued). |
+| Have a member convicted, so that its key is of colluders' parts alone. | Its own part stays in (tested before). |
+| Restart a member, hand over, or run a rehearsal with its keys, to have a pad or a base used twice. | A part is fixed by the committee's ID, which covers the chain and all keys. Early shares under any number of keys are in the argument (argued). |
+| Send early or plain shares that make a sum zero, or have small order. | Nobody else is blamed, and no second opening passes (tested). |
+| Draw a plain share out of an honest member early, since three are now enough. | Every sender is behind rule 17, or gives only opened rounds. Colluders and two fast clocks are no majority (read). |
+| Time the lasting secrets. | No message repeats the variable-time work on a part. A leak costs one seat, since every other key has its owner's part too (argued). |
+
+**The eavesdropper.** The first tests of weakened schemes changed the base or the quorum inside the test, and saw no message. So a flaw in how members use the masks would have passed them.
+The new attacker taps whole members, and has no recipe: it solves whatever linear equations it has heard. So the same code attacks every build. Each cell counts rounds opened, of six.
+
+| build | attacker | opened |
+| --- | --- | --- |
+| real, 4 members, with one key and with related keys | f before the due time; q − 1 before the head start | 0; 0 |
+| the same | t in the head start, which is the stated price | 6 |
+| real, 12 members with one key (run once) | t − 1 = 5; q − 1 = 8; t = 6 | 0; 0; 6 |
+| no ID in the base; a threshold of f; early shares counted in rule 17 | f before the due time | 6; 6; 6 |
+| neither the round nor R in the base (run once) | the same | 5, all but the first |
+| a head start that is 1 ms longer (run once) | q − 1 before the head start | 6 |
+
+Related keys need only four members. Seats 1 to 3 get the parts {1, 3}, {2} and {1, 2, 3}, so x1 + x2 = x3, just as 1 + 2 = 3. It was not played at 120 members.
+
+**What was loose.**
+
+- The pages gave the price as three clocks, but t − f is one at 3f + 1 members. And a certificate key now guards secrecy too, since it unpads its seat's values.
+- The argument used two conditions that it did not state, and had no step for the pads. The switch stops the leak at f + 1 *honest* members.
+- The simulation added up early shares under different keys, which open nothing. P23's four judges allow exactly the head start. The two in `lab/promises` take it as 200 ms, which is right for a period of 400 ms or more.
 
 ## What is open
 
