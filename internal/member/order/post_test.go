@@ -76,8 +76,11 @@ func TestOnlyAFirstTryGoesThroughSorters(t *testing.T) {
 			return from == 0 && (is[*wire.Proposal](m) || is[*wire.Quorum](m))
 		})
 		c.decide(1, time.Minute)
-		turns := c.votesBy(3, 1) / 2
 		c.locked(func() {
+			turns := uint32(0) // of anybody, since one member may hear the decision before it has voted in that turn
+			for ballot := range c.signed {
+				turns = max(turns, ballot.Turn+1)
+			}
 			if turns != 2 || len(posted) != 1 || !posted[0] {
 				t.Errorf("of %d turns, these went through sorters: %v", turns, posted)
 			}
