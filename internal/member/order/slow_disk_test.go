@@ -8,6 +8,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -65,40 +66,47 @@ func TestSilentProposersCostNoSync(t *testing.T) {
 	}
 }
 
-// Each colluder has just enough members prevote for its value, and completes the polka for one of them.
+// lockOneMember has just enough members prevote for a colluder's value, and completes the polka for one of them.
+func lockOneMember(c *cluster, turn uint32, honest []int) {
+	committee, value, f := NewCommittee(c.Chain.Committee(0)), []byte("height 1 by the colluders"), honest[0]
+	sign := func(colluder int, step signstate.Step) wire.Vote {
+		at := signstate.Position{Height: 1, Turn: turn, Step: step}
+		return committee.Sign(colluder, c.Keys[colluder].Consensus, wire.Ballot{Position: at, Block: committee.BlockID(1, value)})
+	}
+	c.tell(int(turn), &wire.Proposal{Head: sign(int(turn), signstate.Propose), Value: value}, honest[:len(honest)-f]...)
+	time.Sleep(8 * schedule.Of(c.Chain).Hop())
+	for colluder := range f {
+		c.tell(colluder, new(sign(colluder, signstate.Prevote)), honest[0])
+	}
+}
+
 func TestAProposerThatLocksAMemberCostsTwoWritesAtMost(t *testing.T) {
-	var locks time.Duration
-	excess := besideASlowDisk(t, func(c *cluster, turn uint32, honest []int) {
-		committee, value, f := NewCommittee(c.Chain.Committee(0)), []byte("height 1 by the colluders"), honest[0]
-		sign := func(colluder int, step signstate.Step) wire.Vote {
-			at := signstate.Position{Height: 1, Turn: turn, Step: step}
-			return committee.Sign(colluder, c.Keys[colluder].Consensus, wire.Ballot{Position: at, Block: committee.BlockID(1, value)})
-		}
-		c.tell(int(turn), &wire.Proposal{Head: sign(int(turn), signstate.Propose), Value: value}, honest[:len(honest)-f]...)
-		time.Sleep(8 * schedule.Of(c.Chain).Hop())
-		for colluder := range f {
-			c.tell(colluder, new(sign(colluder, signstate.Prevote)), honest[0])
-		}
-		locks++
-	})
-	if excess > (5+2*locks)*slowSave {
+	locks := time.Duration(spec.Faults(*slowSize))
+	if excess := besideASlowDisk(t, lockOneMember); excess > (5+2*locks)*slowSave {
 		t.Errorf("the slow disk has added %v", excess)
 	}
+}
+
+// onlyPrevoteOf takes a member as far as its first prevote, which the others hear.
+func (c *cluster) onlyPrevoteOf(id int) *member {
+	c.settle(0, 1, 2)
+	c.dropWhen(func(from, _ int, m wire.Message) bool {
+		return (from != id && carries(m, signstate.Prevote)) || is[*wire.Proposal](m)
+	})
+	c.enter(1)
+	if time.Sleep(3 * time.Second); c.votesBy(id, 1) != 1 {
+		c.t.Fatalf("it has cast %d votes", c.votesBy(id, 1))
+	}
+	return c.members[id]
 }
 
 // Its prevote is in no record, so the others can show it a ballot that it has forgotten.
 func TestAPrevoteThatWasNotSavedMakesNoRecordStale(t *testing.T) {
 	scenario(t, 4, func(c *cluster) {
-		c.settle(0, 1, 2)
-		c.dropWhen(func(from, _ int, m wire.Message) bool {
-			return (from != 1 && carries(m, signstate.Prevote)) || is[*wire.Proposal](m)
-		})
-		c.enter(1)
-		time.Sleep(3 * time.Second)
-		m := c.members[1]
-		m.crash()
-		if r := chaintest.Must(signstate.Load(m.record)); c.votesBy(1, 1) != 1 || r.Last.Step != 0 {
-			c.t.Fatalf("it has cast %d votes, and its record is at %+v", c.votesBy(1, 1), r.Last)
+		m := c.onlyPrevoteOf(1)
+		m.cutPower()
+		if r := chaintest.Must(signstate.Load(m.record)); r.Last.Step != 0 {
+			c.t.Fatalf("its record is at %+v", r.Last)
 		}
 		m.wipe()
 		c.dropWhen(nil)

@@ -45,7 +45,7 @@ func (s *signer) write(gathering time.Duration) {
 	time.Sleep(gathering)
 	s.lock()
 	held := s.held
-	s.writer.began, s.held.taken = time.Now(), held.changes
+	s.writer.began, s.held.taken, s.held.written = time.Now(), held.changes, held.Last
 	s.unlock()
 	err := s.replace(held.Bytes())
 	s.lock()
@@ -81,9 +81,13 @@ func (s *signer) awaitWrite() {
 	s.lock()
 }
 
-// flush returns when nothing more is being written, so that another signer may read the record.
+// flush returns when nothing more is being written, so that another signer may read the record. It saves the last
+// ballot too. The next start can then repeat that, and an earlier release would discard a record that lacks it.
 func (s *signer) flush() {
 	s.lock()
 	defer s.unlock()
+	if s.held.isOnDisk && s.held.Last.After(s.held.written) {
+		s.saveSoon()
+	}
 	s.awaitIdle()
 }
