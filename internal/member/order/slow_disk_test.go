@@ -10,6 +10,7 @@ import (
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 var slowSize = flag.Int("slow-members", 19, "the size of the committee in the tests of a slow disk")
@@ -83,6 +84,16 @@ func lockOneMember(c *cluster, turn uint32, honest []int) {
 func TestAProposerThatLocksAMemberCostsTwoWritesAtMost(t *testing.T) {
 	locks := time.Duration(spec.Faults(*slowSize))
 	if excess := besideASlowDisk(t, lockOneMember); excess > (5+2*locks)*slowSave {
+		t.Errorf("the slow disk has added %v", excess)
+	}
+}
+
+// The lookahead has room for the writes that any height takes, and not for more with each colluder.
+func TestProposersThatLockAMemberCostNoMoreWritesThanSilentOnes(t *testing.T) {
+	if known.Bug(t, "SD1", "the slow disk has added") {
+		return
+	}
+	if excess := besideASlowDisk(t, lockOneMember); excess > 5*slowSave {
 		t.Errorf("the slow disk has added %v", excess)
 	}
 }
