@@ -26,7 +26,7 @@ func (m *member) cutPower() {
 
 // isOnDisk reports whether the sender's file holds all that a message depends on.
 func (m *member) isOnDisk(to int, message wire.Message) bool {
-	r := chaintest.Must(signstate.Load(m.record))
+	r, _ := signstate.Load(m.record) // one that was discarded covers nothing
 	leases := func(v wire.Vote) bool {
 		lock, locked := recorded(r.Lock)
 		leased := r.Last.Height == v.Height && v.Turn <= r.Leased
@@ -105,4 +105,29 @@ func TestAMemberThatIsStoppedSavesItsLastBallot(t *testing.T) {
 			t.Errorf("its record is at %+v", r.Last)
 		}
 	})
+}
+
+func TestOnlyALeasedBallotThatIsNoLockLeavesARecordStanding(t *testing.T) {
+	block := wire.BlockID{Hash: [32]byte{1}, Name: [32]byte{1}}
+	at := func(height uint64, turn uint32, step signstate.Step) signstate.Position {
+		return signstate.Position{Height: height, Turn: turn, Step: step}
+	}
+	for ballot, stands := range map[wire.Ballot]bool{
+		{Position: at(1, 2, signstate.Prevote), Block: block}:   true,
+		{Position: at(1, 2, signstate.Precommit)}:               true,
+		{Position: at(1, 2, signstate.Precommit), Block: block}: false,
+		{Position: at(1, 3, signstate.Prevote)}:                 false,
+		{Position: at(2, 0, signstate.Prevote)}:                 false,
+	} {
+		scenario(t, 4, func(c *cluster) {
+			m := c.members[1]
+			chaintest.Must(0, signstate.Record{Last: at(1, 0, 0), Noted: 1, Leased: 2}.Save(m.record))
+			c.settle(1)
+			vote := NewCommittee(c.Chain.Committee(0)).Sign(1, c.Keys[1].Consensus, ballot)
+			c.tell(0, &wire.PollReply{Yours: []wire.Vote{vote}}, 1)
+			if time.Sleep(time.Second); m.service.HasRecord() != stands {
+				t.Errorf("shown %+v, having a record is %v", ballot, !stands)
+			}
+		})
+	}
 }
