@@ -63,10 +63,27 @@ Without a slow disk in the quorum nothing has changed. Beside one, this is the v
 | use up every timeout, and lock nobody (calculated: 225 s and five saves) | 245 s | 303 s |
 | lock one member in each turn | **342 s** | **400 s: missed** |
 
-In each measured case the first honest turn decided. **The last row is not solved.** A lock must be witnessed by a quorum's disks, and its turn cannot end before that.
+In each measured case the first honest turn decided. **The last row is [not solved](bugs/SD1-colluders-beside-a-slow-disk.md).** A lock must be witnessed by a quorum's disks, and its turn cannot end before that.
 Such a turn took 8 s, and takes about 13 s if the colluders also keep the slow disk busy with new intents (calculated). So the buffer covers 19 to 29 such proposers in a row, and a longer run has a chance under 2^-38 at each height.
 That takes 39 colluders and a 40th member that is not sound. Saves of one sync would not close the gap. Showing the polka to all only moves the instant that the colluders aim at.
 
 ## Wrong guesses
 - That the timeouts had to adapt. What was wrong is what they covered.
 - That a background write was enough to share it. Intents that came during its first wait were held for the next write, until they were let in: six silent turns then took 34 s, and not 49.
+
+## An independent attempt to fork it
+None succeeded. Nothing that leaves early can be contradicted, since a restart bars every leased turn, and a lock, an intent and its answer still wait for the disk.
+
+| tried | result |
+| --- | --- |
+| Six rounds of power cuts in one height, at a bare quorum with writes of up to 4 s, lost logs, and leases up to nine turns ahead. Each message is compared with its sender's file. | It held in 12 of 12 schedules. It fails if an intent or an answer leaves early, if a restart forgets the lease, or if no ballot is excused. |
+| excusing every ballot of the height, on purpose | No test of stale records or copies that we ran noticed. One now does. |
+| four real members, two of them `e9cccf82`, while one is stopped or killed in the midst of a vote, and comes back as either release | The chain went on each time, and all held the same values. |
+| the 29 planted flaws that touch records and votes | All are still found. Version 1's rule forks at seed 42 and halts at 157, as before. |
+
+**Going back to the last release cost a member its record,** if it had stopped after a prevote. That release takes any ballot that the record lacks for proof of an old disk.
+It is safe, but the member sits the height out, and the manual lets operators go back. A member now saves its last ballot when it stops.
+One that crashes in the midst of a vote, and is then started as the old release, still discards its record and rebuilds it. We saw that once.
+
+**Two crashes under the race detector were [Go's own](bugs/Q7-race-detector-crashes.md).** Those runs lacked the `-cpu=1` that `lab/testjobs` gives every test on a fake clock. With it there was no crash and no race.
+`TestOnlyAFirstTryGoesThroughSorters` failed there, and in 2 of 120 runs without this change. It counted turns by one member's votes, and that member had heard the decision before it voted. It now counts everybody's.
