@@ -76,7 +76,7 @@ None succeeded. Nothing that leaves early can be contradicted, since a restart b
 
 | tried | result |
 | --- | --- |
-| Six rounds of power cuts in one height, at a bare quorum with writes of up to 4 s, lost logs, and leases up to nine turns ahead. Each message is compared with its sender's file. | It held in 12 of 12 schedules. It fails if an intent or an answer leaves early, if a restart forgets the lease, or if no ballot is excused. |
+| Six rounds of power cuts in one height, at a bare quorum with writes of up to 4 s, lost logs, and leases up to nine turns ahead. Each message is compared with its sender's file. | It held in 80 of 80 schedules. It fails if an intent or an answer leaves early, if a restart forgets the lease, or if no ballot is excused. |
 | excusing every ballot of the height, on purpose | No test of stale records or copies that we ran noticed. One now does. |
 | four real members, two of them `e9cccf82`, while one is stopped or killed in the midst of a vote, and comes back as either release | The chain went on each time, and all held the same values. |
 | the 29 planted flaws that touch records and votes | All are still found. Version 1's rule forks at seed 42 and halts at 157, as before. |

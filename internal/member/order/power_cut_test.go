@@ -60,10 +60,12 @@ func TestPowerCutsAmidSlowWritesCostNoRecordAndNoHeight(t *testing.T) {
 
 func (c *cluster) cutPowerAtRandom(seed uint64) {
 	random, up := rand.New(rand.NewPCG(seed, 2)), c.members[:3]
-	c.settle(0, 1, 2)
 	for _, m := range up {
 		takes := time.Duration(random.IntN(4000)) * time.Millisecond
 		m.beforeWrite = func() { time.Sleep(takes) }
+	}
+	c.settle(0, 1, 2)
+	for _, m := range up { // as their vouches would have
 		chaintest.Must(0, m.service.Note(1))
 	}
 	// One in three proposals is lost, and member 0 hears too few prevotes to lock, until the cuts end.
