@@ -83,10 +83,11 @@ paths:
               schema: {type: string, pattern: "^[0-9]+ms$"}
             Tallyglass-Store:
               description: |
-                Comes with the answer to `held`, and with its refusal. It is the ID of the server's store, and then
-                the newest sealed height. A store that is emptied or copied gets another ID. A relay or a member
-                says `none`. A member that starts checks by this that a mirror has kept its memory.
-              schema: {type: string, pattern: "^([0-9a-f]{32}|none) [0-9]+$"}
+                Comes with the answer to `held`, and with its refusal. It is the ID of the server's store, the
+                newest sealed height, and the Unix millisecond since which that store has forgotten nothing. A store
+                that is emptied or copied gets another ID and time. A relay or a member says `none`. A member that
+                starts checks by this that a mirror has kept its memory.
+              schema: {type: string, pattern: "^([0-9a-f]{32}|none) [0-9]+ [0-9]+$"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Round"}

@@ -729,7 +729,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [WP3](bugs/WP3-emptied-mirrors-in-a-rolling-restart.md) | Mirrors that are emptied during a rolling restart halt the beacon | fixed | a tester |
 | [WA2](bugs/WA2-power-cut-before-any-block-is-followed.md) | A power cut just after a chain's second block halts it | fixed | a tester |
 | [WC2](bugs/WC2-steady-line-wobbles.md) | A pool of readers that rest had reads failed in waves | fixed in part | a tester |
-| [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | Members that list only relays halt after a restart | fixed | a tester |
+| [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | Members that list only relays halt after a restart | fixed in part | a tester |
 | [WD1](bugs/WD1-scenario-fails-on-a-slow-machine.md) | `draws-crashes` failed now and then | fixed in part | CI |
 | [WC1](bugs/WC1-slow-reader-loses-a-batch.md) | A slow reader of `ticket batch` lost every ticket | fixed | a tester |
 | [WO1](bugs/WO1-stale-word-counts-as-an-answer.md) | One stale word made an emptied mirror count as having answered | fixed | a tester |

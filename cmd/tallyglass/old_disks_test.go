@@ -51,7 +51,7 @@ func TestRestoredMembersDoNotVoteWhileTheirMirrorIsDown(t *testing.T) {
 	for _, s := range b.sites {
 		argv = append(argv, "--upstream", "http://"+s.http)
 	}
-	restartAll("rm -f keys/guests; cp -a keys data ..; tallyglass setup member --restore-from " + front.URL)
+	restartAll("echo any >keys/guests; cp -a keys data ..; tallyglass setup member --restore-from " + front.URL)
 	later := b.awaitView(ann, "a view", func(status.Report) bool { return true }).SealedRound + 24
 	start(b.ctx, t, argv...) // which must answer though no member votes yet
 	published := roundAt(b.ctx, t, address, later)

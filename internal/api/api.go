@@ -41,7 +41,7 @@ const (
 	NewsAgeHeader = "Tallyglass-News-Age"
 
 	// StoreHeader comes with the newest round that a server holds. It gives [store.Store.ID] or [NoStore],
-	// and after a space the newest sealed height.
+	// the newest sealed height, and [Config.StoreSince] in milliseconds.
 	StoreHeader = "Tallyglass-Store"
 	NoStore     = "none"
 
@@ -79,6 +79,8 @@ type Config struct {
 	NewsAge func() time.Duration
 	// Proved is the newest round that an upstream has proved to this mirror. It is out, whatever the clock says.
 	Proved func() uint64
+	// StoreSince is the time since which a mirror with a disk has forgotten nothing.
+	StoreSince time.Time
 
 	// Past is for a relay, whose store lacks it.
 	Past Past

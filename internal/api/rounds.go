@@ -64,7 +64,8 @@ func (s *server) storeLine(req *request) string {
 	if !req.query.held {
 		return ""
 	}
-	return fmt.Sprintf("%s: %s %d\r\n", StoreHeader, cmp.Or(s.Store.ID(), NoStore), s.Store.Head().Sealed)
+	return fmt.Sprintf("%s: %s %d %d\r\n",
+		StoreHeader, cmp.Or(s.Store.ID(), NoStore), s.Store.Head().Sealed, max(0, s.StoreSince.UnixMilli()))
 }
 
 func (s *server) sendRound(req *request, number uint64, binary bool, caching string) error {

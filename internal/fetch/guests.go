@@ -1,9 +1,9 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"net/url"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/offpeak"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/upstream"
@@ -24,14 +25,17 @@ const relistEvery = time.Minute
 //
 // If a quorum's disks are all restored by accident, no member is left to tell them so. Their lists are restored too,
 // and name the mirrors that may have seen what came after. So the member votes once each of those has shown its newest
-// block from the same store. Any other mirror may only echo restored members. See journal/guests.md.
+// block from the same store. Any other mirror may only echo restored members. With no list, every mirror is a guest,
+// and its store must be older than any block that the member may have lost. See journal/guests.md.
 type Guests struct {
 	Path    string // of the list
 	Mirrors []*upstream.Server
-	Waits   func() bool // reports whether the member has yet to get leave to vote
+	Waits   func() bool      // reports whether the member has yet to get leave to vote
+	Next    func() time.Time // is [Fetcher.NextStart]
 
 	mu     sync.Mutex
 	list   map[string]string      // IDs by URL; empty if there is none yet
+	waived bool                   // the operator has put [anyStore] in its place
 	unread error                  // why the list is not known
 	heard  map[string]mirrorsWord // by URL, of the mirrors whose newest block the member knows of
 }
@@ -45,28 +49,48 @@ type mirrorsWord struct {
 func (w mirrorsWord) isLevel() bool { return w.CaughtUp || w.early }
 
 const (
-	onceSure   = "once every operator has confirmed that no member's disk was restored, "
-	deleteList = `delete the file "guests" in this member's keys folder.`
+	onceSure  = "once every operator has confirmed that no member's disk was restored, "
+	anyStore  = "any"
+	waiveList = `put just the word "` + anyStore + `" in the file "guests" in this member's keys folder.`
 )
+
+// NextStart returns when work may begin on the first block that is not known. It is zero until a seal is known, since
+// nothing can tell a chain that begins late from one that has lost everything.
+func (f *Fetcher) NextStart() time.Time {
+	known := f.KnownHeight()
+	if known <= 1 {
+		return time.Time{}
+	}
+	return schedule.Schedule{Params: f.Chain.CommitteeOfHeight(known + 1).Params}.Start(known + 1)
+}
+
+// isReplaced reports whether a mirror may have had another store when the member lost a block.
+func (g *Guests) isReplaced(address string, held mirrorsWord, next time.Time) bool {
+	if id, listed := g.list[address]; listed {
+		return held.ID != id
+	}
+	return len(g.list) == 0 && !g.waived && held.ID != "" && !next.IsZero() && !held.Since.Before(next)
+}
 
 // Missing says what keeps the mirrors from giving leave to vote, and what ends that. It is empty if nothing does.
 // Until they have been waited for, all must answer, since one that is no guest may have come back and seen more.
 func (g *Guests) Missing(waited bool) string {
+	next := g.Next()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.unread != nil {
-		return "cannot read its list of guests, and its log says why. Mend that, or " + onceSure + deleteList
+		return "cannot read its list of guests, and its log says why. Mend that, or " + onceSure + waiveList
 	}
 	var guests, replaced, silent, late []string
 	vouched := false
 	for _, s := range g.Mirrors {
-		id, listed := g.list[s.URL]
+		_, listed := g.list[s.URL]
 		held, answered := g.heard[s.URL]
 		if listed || len(g.list) == 0 {
-			guests, vouched = append(guests, s.URL), vouched || held.early || (held.CaughtUp && held.ID != "")
+			guests, vouched = append(guests, s.URL), vouched || (held.isLevel() && (held.ID != "" || next.IsZero()))
 		}
 		switch {
-		case listed && answered && held.ID != id:
+		case answered && g.isReplaced(s.URL, held, next):
 			replaced = append(replaced, s.URL)
 		case (listed && !answered) || (len(g.list) == 0 && !held.isLevel()):
 			silent = append(silent, s.URL)
@@ -79,11 +103,11 @@ func (g *Guests) Missing(waited bool) string {
 		return fmt.Sprintf("waits for the mirrors %+q, which may hold blocks that it has lost. Bring them back. "+
 			"If one is gone, then "+onceSure+"take it off restore-from and restart the member.", origins(silent))
 	case replaced != nil:
-		return fmt.Sprintf("waits since the mirrors %+q no longer have the stores with which they followed it. "+
-			"Unless those can be brought back, then "+onceSure+deleteList, origins(replaced))
+		return fmt.Sprintf("waits since the mirrors %+q have new stores, which may lack blocks that it has lost. "+
+			"Unless the old ones can be brought back, then "+onceSure+waiveList, origins(replaced))
 	case guests == nil:
 		return fmt.Sprintf("waits for the mirrors %+q, which restore-from no longer names. "+
-			"Name them again, or "+onceSure+deleteList, origins(slices.Sorted(maps.Keys(g.list))))
+			"Name them again, or "+onceSure+waiveList, origins(slices.Sorted(maps.Keys(g.list))))
 	case !vouched && len(g.list) == 0:
 		return "waits since no mirror in restore-from names a store. Add one of this release that has a disk, " +
 			"let proxies pass on Tallyglass-Store, and restart the member."
@@ -103,31 +127,29 @@ func origins(addresses []string) (short []string) {
 	return short
 }
 
-// load takes a list that is damaged, or that the operator has deleted, for none.
+// load takes a list that is lost or damaged for none. Only what no accident writes stands for the operator's word.
 func (g *Guests) load() error {
 	var list map[string]string
-	data, err := durable.Load(g.Path)
-	if err == nil {
+	file, err := durable.Read(g.Path)
+	if data, lost := durable.StripChecksum(file); lost == nil {
 		err = json.Unmarshal(data, &list)
-	} else if errors.Is(err, durable.ErrLost) {
-		err = nil
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.list, g.unread = list, err
+	g.list, g.waived, g.unread = list, string(bytes.TrimSpace(file)) == anyStore, err
 	return err
 }
 
 // hear notes a mirror's word, and reports whether the member needs no other from it.
 func (g *Guests) hear(address string, held mirrorsWord) bool {
+	next := g.Next()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.heard == nil {
 		g.heard = map[string]mirrorsWord{}
 	}
 	g.heard[address] = held
-	id, listed := g.list[address]
-	return held.isLevel() && (held.ID == id || !listed) && (held.ID != "" || held.Forgets) && g.unread == nil
+	return held.isLevel() && !g.isReplaced(address, held, next) && (held.ID != "" || held.Forgets) && g.unread == nil
 }
 
 // visit is [Fetcher.CopyNewest] for a member with guests. It reports whether its first vote may need another visit.
@@ -144,7 +166,7 @@ func (f *Fetcher) visit(ctx context.Context, s *upstream.Server) (again bool, er
 	return f.Guests.Waits(), nil
 }
 
-// keepGuests renews the list once a block, from when the member may vote. Until then it sees whether that is deleted.
+// keepGuests renews the list once a block, from when the member may vote. Until then it sees whether that is waived.
 func (f *Fetcher) keepGuests(ctx context.Context) {
 	g := f.Guests
 	beat := func() bool { return delay.Sleep(ctx, offpeak.UntilBeat(f.Chain.Params, time.Now(), idleTick)) }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -34,6 +35,7 @@ type host struct {
 	routes  sync.Map // the URL at which each name is reached, unless it is down
 	votes   atomic.Bool
 	stop    func()
+	since   time.Time // of the stores that are made from now on
 }
 
 // withMirrors plays a test on a member that has never run. It and its mirrors hold so many seals.
@@ -49,13 +51,14 @@ func withMirrors(t *testing.T, names string, sealed uint64, play func(*host)) {
 		for name := range strings.SplitSeq(names, "") {
 			h.refill(name)
 		}
+		h.since = schedule.Of(apitest.Network().Chain).Start(sealed + 2) // when the first block that it lacks may be made
 		play(h)
 	})
 }
 
 // refill gives a mirror a new store, which has all that the member has.
 func (h *host) refill(name string) {
-	h.mirrors[name] = apitest.Start(h.T)
+	h.mirrors[name] = apitest.Start(h.T, func(c *api.Config) { c.StoreSince = h.since })
 	h.mirrors[name].Seal(h.disk.Head().Sealed)
 	h.route(name, h.mirrors[name].URL)
 }
@@ -76,7 +79,7 @@ func (h *host) up(name string)   { h.route(name, h.mirrors[name].URL) }
 func (h *host) forge(name, word string) {
 	front := bubble.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		answer := apitest.Get(h.mirrors[name].URL+r.URL.RequestURI(), "Accept", api.Binary)
-		answer.Header.Set(api.StoreHeader, word)
+		answer.Header.Set(api.StoreHeader, word+" 0")
 		for key, values := range answer.Header {
 			w.Header()[key] = values
 		}
@@ -105,6 +108,7 @@ func (h *host) start(names string) {
 		Chain: apitest.Network().Chain, Store: h.disk, Servers: servers, Log: apitest.Quiet, Failed: WarnOf(apitest.Quiet),
 		Guests: &Guests{Path: h.list, Mirrors: servers, Waits: func() bool { return !h.votes.Load() }},
 	})
+	f.Guests.Next = f.NextStart
 	h.Fetcher, h.stop = f, apitest.Background(h.T, func(ctx context.Context) error {
 		defer f.Hearings.Close()
 		err := f.Follow(ctx)
@@ -177,7 +181,7 @@ func TestAGuestWithAnotherStoreGivesNoLeave(t *testing.T) {
 			kept := h.mirrors["a"].URL
 			h.refill("a")
 			h.start(names)
-			h.wantWait(`["http://a"]`, `delete the file "guests"`)
+			h.wantWait(`["http://a"]`, `"any" in the file "guests"`)
 			h.start(names) // so it has not listed the new store meanwhile
 			h.wantWait()
 			h.route("a", kept)
@@ -186,7 +190,7 @@ func TestAGuestWithAnotherStoreGivesNoLeave(t *testing.T) {
 	}
 }
 
-func TestDeletingTheListEndsTheWaitForAnEmptiedGuest(t *testing.T) {
+func TestOnlyTheOperatorsWordEndsTheWaitForAnEmptiedGuest(t *testing.T) {
 	withMirrors(t, "ab", 3, func(h *host) {
 		h.vote("ab")
 		h.stop()
@@ -194,9 +198,62 @@ func TestDeletingTheListEndsTheWaitForAnEmptiedGuest(t *testing.T) {
 		h.refill("b")
 		h.start("ab")
 		h.wantWait(`["http://a" "http://b"]`)
+		for _, accident := range []string{"", "\x00\x00\x00", "many", `{"http://a":`} {
+			chaintest.Must(0, os.WriteFile(h.list, []byte(accident), 0o600))
+			h.wantWait(`["http://a" "http://b"]`)
+		}
 		chaintest.Must(0, os.Remove(h.list))
+		h.wantWait(`["http://a" "http://b"]`)
+		chaintest.Must(0, os.WriteFile(h.list, []byte("any\n"), 0o600))
+		h.wantLeave(false)
+
+		h.vote("ab") // which uses the word up
+		h.stop()
+		h.refill("a")
+		h.start("ab")
+		h.wantWait(`["http://a"]`)
+	})
+}
+
+// The member may be a snapshot from before its first list, and the store may have been filled from others like it.
+func TestWithNoListAStoreMustBeOlderThanAnyLostBlock(t *testing.T) {
+	for _, names := range []string{"a", "ab"} {
+		withMirrors(t, names, 3, func(h *host) {
+			h.refill("a")
+			h.start(names)
+			h.wantWait(`["http://a"]`, `"any" in the file "guests"`)
+			h.since = h.since.Add(-time.Millisecond)
+			h.refill("a")
+			h.wantLeave(false)
+		})
+	}
+}
+
+// This is a newcomer that is set up together with its mirror.
+func TestANewStoreCountsOnceALaterBlockIsKnown(t *testing.T) {
+	withMirrors(t, "a", 3, func(h *host) {
+		h.refill("a")
+		h.start("a")
+		h.wantWait(`["http://a"]`)
+		h.agree("a")
 		h.wantLeave(false)
 	})
+}
+
+// The member starts with an empty disk, and only then gets old blocks from its restored peers.
+func TestAnAnswerFromBeforeTheFirstSealVouchesForNoLaterBlock(t *testing.T) {
+	for _, relay := range []bool{false, true} {
+		withMirrors(t, "a", 0, func(h *host) {
+			h.since = apitest.Network().Due(1000)
+			if h.refill("a"); relay {
+				h.forge("a", api.NoStore+" 0")
+			}
+			h.start("a")
+			h.wantLeave(false)
+			h.agree("a")
+			h.wantWait()
+		})
+	}
 }
 
 // Operators who restore their members may well set up new mirrors too.
@@ -205,7 +262,7 @@ func TestNewMirrorsDoNotStandInForAllTheGuests(t *testing.T) {
 		h.vote("ab")
 		h.down("b")
 		h.start("c")
-		h.wantWait(`["http://a" "http://b"]`, `delete the file "guests"`)
+		h.wantWait(`["http://a" "http://b"]`, `"any" in the file "guests"`)
 		h.start("ac")
 		h.wantLeave(false)
 	})
@@ -401,7 +458,7 @@ func TestNoFailureOfItsServersLetsAMemberVote(t *testing.T) {
 						h.vote("a")
 					}
 					server := bubble.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-						w.Header().Set(api.StoreHeader, h.mirrors["a"].Store.ID()+" 0")
+						w.Header().Set(api.StoreHeader, h.mirrors["a"].Store.ID()+" 0 0")
 						fail(w, r)
 					}))
 					h.Cleanup(server.Close)
@@ -416,6 +473,7 @@ func TestNoFailureOfItsServersLetsAMemberVote(t *testing.T) {
 
 func TestNoPartOfAnAddressThatMayBeSecretIsShown(t *testing.T) {
 	g := Guests{Mirrors: []*upstream.Server{chaintest.Must(upstream.New("https://ann:word@mirror.example:444/token"))}}
+	g.Next = time.Now
 	if missing := g.Missing(true); !strings.Contains(missing, `["https://mirror.example:444"]`) {
 		t.Errorf("it %s", missing)
 	}
@@ -442,6 +500,19 @@ func TestANewChainBeginsThoughAMirrorIsDown(t *testing.T) {
 	withMirrors(t, "ab", 0, func(h *host) {
 		h.down("b")
 		h.start("ab")
+		h.wantLeave(true)
+	})
+}
+
+// A member cannot tell this from a restore of all, after which the relay echoes the members.
+func TestAllRestartThoughTheyListOnlyARelay(t *testing.T) {
+	if known.Bug(t, "WA1", "no mirror in restore-from names a store") {
+		return
+	}
+	withMirrors(t, "a", 3, func(h *host) {
+		h.forge("a", api.NoStore+" 3")
+		h.vote("a")
+		h.start("a")
 		h.wantLeave(true)
 	})
 }

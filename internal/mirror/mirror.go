@@ -84,8 +84,9 @@ type mirror struct {
 	report  keptReport
 	past    *past // only a relay has one
 
-	agreement agreement
-	marks     *marks
+	agreement  agreement
+	marks      *marks
+	storeSince time.Time
 
 	nextCheck  nextCheck
 	checks     singleflight.Group // honest upstreams send the same bytes
@@ -187,7 +188,14 @@ func (m *mirror) open(ctx context.Context) error {
 		return err
 	}
 	m.Chain, m.newest.chain = chain, chain
+	// Mirrors of every release keep the genesis, so a store that is older than that file was filled by something else.
+	if m.storeSince, err = durable.MadeAt(m.genesisPath()); err != nil {
+		return err
+	}
 	m.store, err = store.Open(filepath.Join(m.Dir, "store"), chain, m.Log)
+	if err == nil && m.store.Since().After(m.storeSince) {
+		m.storeSince = m.store.Since()
+	}
 	return err
 }
 
@@ -272,7 +280,7 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 		TakesClaims:   func() bool { return !m.retired() },
 		OnReader:      func() {}, Evidence: func(string) []byte { return nil }, // only members have a use for these
 		Log: m.Log, Registry: m.Registry, Notes: m.notes, Now: m.Now,
-		Page: api.Page{HTML: web.Page, Policy: web.Policy()},
+		Page: api.Page{HTML: web.Page, Policy: web.Policy()}, StoreSince: m.storeSince,
 	}
 	if m.isRelay() {
 		c.Past = m.past
@@ -283,10 +291,12 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 	return m.Leases.serveWith(ctx, c)
 }
 
+func (c Config) genesisPath() string { return filepath.Join(c.Dir, "genesis.json") }
+
 // findChain returns the genesis, and keeps it, so that the mirror can start
 // again and serve history with every upstream down.
 func (c Config) findChain(ctx context.Context) (*spec.Chain, error) {
-	path := filepath.Join(c.Dir, "genesis.json")
+	path := c.genesisPath()
 	data, err := durable.Read(path)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"testing"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -40,10 +41,12 @@ func TestAStoreKeepsItsIDOnlyWhileItForgetsNothing(t *testing.T) {
 					t.Fatalf("%v: %s", err, said)
 				}
 			}
+			var since time.Time
 			run := func(seals ...*spec.Seal) string {
 				s := chaintest.Must(Open(filepath.Join(dir, "store"), network.Chain, quiet))
 				must(t, s.PutSeals(seals...))
 				must(t, s.Close())
+				since = s.Since()
 				return s.ID()
 			}
 			first := run(network.Seal(1))
@@ -51,10 +54,14 @@ func TestAStoreKeepsItsIDOnlyWhileItForgetsNothing(t *testing.T) {
 			if again := run(network.Seal(2), network.Seal(3)); len(first) != 32 || again != first {
 				t.Fatalf("its ID was %q, and then %q", first, again)
 			}
-			shell(c.script)
+			lost := time.Now()
+			shell("sleep 0.1; " + c.script)                                // since the times of files are coarse
 			next := run(network.Seal(1), network.Seal(2), network.Seal(3)) // it catches up
 			if len(next) != 32 || (next == first) != c.keeps {
 				t.Errorf("its ID was %s, and is %q", first, next)
+			}
+			if asOld := c.keeps || c.name == "of an earlier release"; since.Before(lost) != asOld {
+				t.Errorf("the script ran at %v, and it is from %v", lost, since)
 			}
 			if last := run(); last != next {
 				t.Errorf("at one more start, its ID went from %s to %s", next, last)

@@ -26,6 +26,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -68,6 +69,7 @@ type Store struct {
 	readOnly bool
 	isWindow bool // see [Window]
 	id       string
+	since    time.Time
 	replaced atomic.Uint64
 
 	tables  [len(kindNames)]*table

@@ -1,6 +1,6 @@
 # WA1: Members that list only relays halt after a restart
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestMembersRestartAndHandOverBesideADeadMirror`, `TestMembersThatStayedUpFreeThoseThatRestart`, `TestSetupRefusesAListOfOnlyRelays`, `TestAServerThatNamesNoStoreIsNoGuest`
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestMembersRestartAndHandOverBesideADeadMirror`, `TestMembersThatStayedUpFreeThoseThatRestart`, `TestSetupRefusesAListOfOnlyRelays`, `TestAServerThatNamesNoStoreIsNoGuest`, and `TestAllRestartThoughTheyListOnlyARelay`, which is expected to fail
 
 **How it shows.** Each of four members listed only a relay of three mirrors. Two members restarted with their relays, and no block was agreed again (P24). So it was when all were killed.
 Each halted in two runs of two. Both went on if the relays stayed up, and before [WO1](WO1-stale-word-counts-as-an-answer.md)'s fix.

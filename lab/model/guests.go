@@ -23,7 +23,7 @@ type guestRules struct {
 	copyKeepsID  bool // as a snapshot of a mirror's whole disk does
 	listsWaiting bool // a member renews its list before it has leave
 	keepsBlock   bool // it has leave before it has taken the guests' newest block
-	beforeList   bool // the snapshot may be from before the first list
+	anyAge       bool // with no list, a store counts however new it is
 }
 
 // A standing is what a member has noted of a mirror's ID.
@@ -51,7 +51,9 @@ type guestState struct {
 	holds, served, said [guestMirrors]int8
 	saidOf              [guestMirrors]standing
 	best                int8
-	forked              bool
+	// madeAfter is a height on which work had begun when each store was made. It is kept only if the snapshot has no list.
+	madeAfter [guestMirrors]int8
+	forked    bool
 }
 
 // relist renews the list, after a set of mirrors has answered.
@@ -79,6 +81,7 @@ func (s guestState) relist(set int) guestState {
 
 func (s guestState) restarted(disk guestDisk) guestState {
 	next := guestState{guestDisk: disk, snapshot: s.snapshot, holds: s.holds, served: s.served, saidOf: disk.list}
+	next.madeAfter = s.madeAfter
 	for m := range guestMirrors {
 		if disk.list[m] != unlisted {
 			next.said[m] = disk.sealed
@@ -90,6 +93,9 @@ func (s guestState) restarted(disk guestDisk) guestState {
 // withOtherStore gives a mirror a store that holds less.
 func (r guestRules) withOtherStore(s guestState, m int, holds int8) guestState {
 	s.holds[m] = holds
+	if s.snapshot.sealed > 0 && s.snapshot.list == [guestMirrors]standing{} {
+		s.madeAfter[m] = s.served[m]
+	}
 	for _, noted := range []*standing{&s.list[m], &s.snapshot.list[m], &s.saidOf[m]} {
 		if *noted == sameStore && !r.noID && !(r.copyKeepsID && holds > 0) {
 			*noted = otherStore
@@ -105,7 +111,8 @@ func (r guestRules) givesLeave(s guestState) bool {
 		if guest {
 			awaited++
 		}
-		if s.answered[m] && (guest || r.anyMirror) {
+		tooNew := s.list == [guestMirrors]standing{} && s.madeAfter[m] > s.sealed && !r.anyAge
+		if s.answered[m] && (guest || r.anyMirror) && !tooNew {
 			answers++
 		}
 	}
@@ -120,7 +127,7 @@ func (r guestRules) steps(s guestState, visit func(guestState, string)) {
 		}
 	}
 	step(s.leave && s.sealed < r.heights, "seal", func(t *guestState) { t.sealed++ })
-	step(s.leave && s.snapshot.sealed == 0 && (r.beforeList || s.list != [guestMirrors]standing{}), "snapshot", func(t *guestState) {
+	step(s.leave && s.snapshot.sealed == 0, "snapshot", func(t *guestState) {
 		if t.snapshot = s.guestDisk; s.list == [guestMirrors]standing{} {
 			t.snapshot.witness = [guestMirrors]bool{true, true}
 		}
@@ -132,6 +139,7 @@ func (r guestRules) steps(s guestState, visit func(guestState, string)) {
 		for m := range guestMirrors {
 			t.forked = t.forked || (s.witness[m] && s.served[m] > s.sealed)
 			t.served[m], t.holds[m] = min(s.served[m], s.sealed), min(s.holds[m], s.sealed) // a fork that no witness saw
+			t.madeAfter[m] = min(s.madeAfter[m], s.sealed)
 		}
 	})
 	for set := range 1 << guestMirrors {

@@ -14,16 +14,16 @@ func TestNoHeightThatAGuestHasHeldIsSealedAgain(t *testing.T) {
 	}
 }
 
-// The last two are no rules, but what guests cannot stop.
+// The last is no rule, but what guests cannot stop.
 func TestEachRuleOfTheGuestsIsNeeded(t *testing.T) {
 	for name, rules := range map[string]guestRules{
-		"no ID":                               {noID: true},
-		"one guest suffices":                  {oneSuffices: true},
-		"any mirror stands in for a guest":    {anyMirror: true},
-		"a member lists while it waits":       {listsWaiting: true},
-		"it votes before it takes the block":  {keepsBlock: true},
-		"a restored mirror keeps its ID":      {copyKeepsID: true},
-		"the snapshot is older than any list": {beforeList: true},
+		"no ID":                              {noID: true},
+		"one guest suffices":                 {oneSuffices: true},
+		"any mirror stands in for a guest":   {anyMirror: true},
+		"a member lists while it waits":      {listsWaiting: true},
+		"it votes before it takes the block": {keepsBlock: true},
+		"with no list, a new store counts":   {anyAge: true},
+		"a restored mirror keeps its ID":     {copyKeepsID: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -15,6 +15,7 @@ import (
 	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/bubble"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/upstream"
@@ -36,19 +37,23 @@ type guest struct {
 	dir, address string
 	store        *store.Store // nil while it is down
 	stop         func()
+	since        time.Time // by the simulation's clock, which files do not go by
 }
 
 func (g *guest) String() string { return filepath.Base(g.dir) }
 
 func (s *simulation) startGuest(g *guest) {
 	quiet, chain := slog.New(slog.DiscardHandler), s.AtGenesis()
+	if !chaintest.Must(durable.Exists(g.dir)) {
+		g.since = time.Now()
+	}
 	history, listener := chaintest.Must(store.Open(g.dir, chain, quiet)), chaintest.Must(bubble.Listen(g.address))
 	ctx, cancel := context.WithCancel(context.Background())
 	ended, yes := make(chan error), func() bool { return true }
 	go func() {
 		ended <- api.Serve(ctx, api.Config{
 			Chain: chain, Store: history, Pool: pool.New(chain, history, nil), Listener: listener, Log: quiet, Now: time.Now,
-			CaughtUp: yes, TakesClaims: yes, OnReader: func() {},
+			CaughtUp: yes, TakesClaims: yes, OnReader: func() {}, StoreSince: g.since,
 			Status: func() []byte { return nil }, Evidence: func(string) []byte { return nil },
 		})
 	}()
@@ -140,7 +145,11 @@ func (s *simulation) guestFaults() {
 	newest := map[*machine]image{}
 	for _, m := range s.honest {
 		newest[m] = m.read()
-		s.crash(m, func(disk image) { disk.replace("", old[m]) })
+		s.crash(m, func(disk image) {
+			if disk.replace("", old[m]); s.seed%4 == 0 { // as from before the first list
+				delete(disk, keyfolder.GuestsPath(keysFolder))
+			}
+		})
 	}
 	if s.startGuest(a); emptied {
 		must(os.RemoveAll(b.dir))
@@ -157,11 +166,11 @@ func (s *simulation) guestFaults() {
 		s.startGuest(b)
 		return
 	}
-	// The operators find the right disks, and f + 1 of them delete their lists.
+	// The operators find the right disks, and f + 1 of them waive their lists.
 	for i, m := range s.honest {
 		s.crash(m, func(disk image) {
 			if disk.replace("", newest[m]); i <= s.faults() {
-				delete(disk, keyfolder.GuestsPath(keysFolder))
+				disk[keyfolder.GuestsPath(keysFolder)] = []byte("any\n")
 			}
 		})
 	}
