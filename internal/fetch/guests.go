@@ -180,8 +180,8 @@ func (f *Fetcher) keepGuests(ctx context.Context) {
 		}
 	}
 	// Only this goroutine writes the list. Those on it count as level with the member until they show otherwise.
-	list, seen, best := g.list, map[string]upstream.Held{}, uint64(0)
-	for address, id := range list {
+	seen, best := map[string]upstream.Held{}, uint64(0)
+	for address, id := range g.list {
 		seen[address] = upstream.Held{ID: id, Sealed: f.Store.Head().Sealed}
 	}
 	for ctx.Err() == nil {
@@ -196,13 +196,14 @@ func (f *Fetcher) keepGuests(ctx context.Context) {
 				level[s.URL] = held.ID
 			}
 		}
-		if len(level) > 0 && !maps.Equal(level, list) { // no list at all would ask less than an old one
+		// The file may have been lost or waived meanwhile. One that cannot be read holds no list, and is replaced too.
+		_ = g.load()
+		if len(level) > 0 && !maps.Equal(level, g.list) { // no list at all would ask less than an old one
 			data, _ := json.Marshal(level) // which cannot fail
 			if err := durable.Save(g.Path, data); err != nil {
 				f.Log.Warn("the list of guests cannot be saved; check the disk", "error", err)
 			} else {
-				list = level
-				f.Log.Info("listed the mirrors that follow the chain", "guests", slices.Sorted(maps.Keys(list)))
+				f.Log.Info("listed the mirrors that follow the chain", "guests", slices.Sorted(maps.Keys(level)))
 			}
 		}
 		for beat() && f.Store.Head().Certified == asked && time.Since(at) < relistEvery {

@@ -215,6 +215,25 @@ func TestOnlyTheOperatorsWordEndsTheWaitForAnEmptiedGuest(t *testing.T) {
 	})
 }
 
+// An operator may take the step just after the others have freed the member. It must not stand for a later restore.
+func TestAListThatIsLostOrWaivedWhileTheMemberVotesIsWrittenAgain(t *testing.T) {
+	for _, file := range []string{"any", ""} {
+		withMirrors(t, "ab", 3, func(h *host) {
+			h.down("b")
+			h.vote("ab")
+			chaintest.Must(0, os.WriteFile(h.list, []byte(file), 0o600))
+			h.agree("a")
+			h.start("ab")
+			h.wantLeave(true)
+			h.stop()
+			h.refill("a")
+			h.up("b")
+			h.start("ab")
+			h.wantWait(`["http://a"]`)
+		})
+	}
+}
+
 // The member may be a snapshot from before its first list, and the store may have been filled from others like it.
 func TestWithNoListAStoreMustBeOlderThanAnyLostBlock(t *testing.T) {
 	for _, names := range []string{"a", "ab"} {
