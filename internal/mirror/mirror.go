@@ -189,7 +189,8 @@ func (m *mirror) open(ctx context.Context) error {
 	}
 	m.Chain, m.newest.chain = chain, chain
 	// Mirrors of every release keep the genesis, so a store that is older than that file was filled by something else.
-	if m.storeSince, err = durable.MadeAt(m.genesisPath()); err != nil {
+	m.storeSince, err = durable.MadeAt(m.genesisPath())
+	if err != nil {
 		return err
 	}
 	m.store, err = store.Open(filepath.Join(m.Dir, "store"), chain, m.Log)

@@ -83,7 +83,8 @@ func (s *Store) findMark() (word string, sealed uint64, err error) {
 		return word, sealed, nil
 	}
 	// The new mark comes first, so that no crash leaves an old one alone.
-	if word, sealed = rand.Text(), s.Head().Sealed; marks == nil {
+	word, sealed = rand.Text(), s.Head().Sealed
+	if marks == nil {
 		word = firstMark + word
 	}
 	if err := durable.Create(s.markPath(word, sealed), nil, 0o600); err != nil {
