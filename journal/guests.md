@@ -71,6 +71,42 @@ Its mirrors are fed by the simulation, hold no rounds, and meet no handover.
 - `handover-amnesia` failed twice while builds filled the cores: once with a gap of 5.5 s after two slow heights, and once before any fault. In both, the logs show that the members had leave before the slow heights began. With no build beside it, it passed. That the load was the cause is inferred.
 
 ## An independent test
+It found two faults, and both are mended.
+
+**With no list, emptied mirrors gave two values.** That was known for a snapshot from `e9cccf82`, which that release had guarded. A list that was lost or damaged did the same, since it looked just like the operator's step.
+On four real members, each case gave 13 rounds a second value (one run each).
+
+| option | verdict (by reasoning) |
+| --- | --- |
+| With no list, mirrors give no leave | It halts an upgrade of all at once, and a handover to a wholly new committee. |
+| A store counts once it has seen its height rise | Members that are restored one by one make it rise. That is [WO2](bugs/WO2-balancer-makes-a-rise.md) again. |
+| Keep `followed` for this case | It brings back the whole old mechanism, and its halts. |
+| **The store must be older than the start of the first height that the member lacks** | Chosen. A store that was there before a block could be made has not been emptied since that block. It needs no message from members, and stores of `e9cccf82` pass. |
+
+A store is as old as its mark. One from before marks is as old as the oldest thing in it. Neither is older than its folder, or than the mirror's `genesis.json`, so a member's store that is moved in counts as new.
+The operator's step is now the word `any` in place of the list, which no accident writes. The model forks without the rule, and not with it (927,792 states). The flaw `guests-any-age` plants it in the simulation.
+
+What remains, by reasoning:
+- A mirror whose clock was slow when it was emptied can pass for older than it is. A member that has a list reads no clock.
+- A member that knows no seal takes any answer, as in `e9cccf82`. That looks just like a chain that begins late.
+- Where the system tells no time of birth, a store of `e9cccf82` counts as made at its upgrade, and a copy that keeps its times counts as old. Upgrade such mirrors a block before their members.
+- A snapshot that holds the word `any` takes any store. The word lasts until the member's next block.
+
+**A list was never written again** if it was lost or waived while the member voted, since it was compared only with the one in memory. An operator who took the step just after 40 others had freed the member left it unguarded until its mirrors changed. The file is now read once a block.
+
+These ran once each after the first fix, on four members with a mirror each. A reader asked all eight for rounds throughout, and none got two values.
+
+| fault | result |
+| --- | --- |
+| Snapshots from `e9cccf82`, and emptied mirrors | None voted in 30 s. So it was with the members' old stores moved into the mirrors. With the true mirrors it went on. |
+| All members and mirrors are upgraded at once, and later restart after a handover | went on |
+| All restart, and every list is lost | went on |
+| All are restored with truncated lists, and the mirrors are emptied | None voted. With the true disks back, it went on once two had written `any`. |
+| All are restored, two mirrors too, the third is stale, and the true one is dead | None voted, and none did when it returned beside the restored ones. |
+| Old data folders, with the keys of today or of that time, beside true mirrors | went on |
+| Snapshots from before a handover, and emptied mirrors | None voted. With the true mirrors it went on, but for the member that had lost its renewed key. |
+
+[WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) is a known issue again. `setup` refuses only relays that are up, and never sees a list that is already in use.
 
 ## What is left
 The promise check still runs most steps with `risk-old-disks`. `experiments/guarded/promises.patch` gives it the guard, and compiles, but has never been played, since that takes ten cores. Nothing was run at 120 members.
