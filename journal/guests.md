@@ -18,7 +18,7 @@ Each must answer from the same store. So no mirror has to know whether a block i
 | Mirrors that are no guests have 20 s | One may have come back after the snapshot, and outlived the guests. `e9cccf82` gave it that time. It is the wait that peers already have, so no timer is added. It begins when the member hears its peers, and not, as before, when a first mirror counts. |
 | One guest must have caught up, and not each | A lone guest's upstreams may be about to give it the lost blocks ([UP5](bugs/UP5-members-outrun-their-mirror.md)). But a guest whose pin is dead never catches up, and has shown all that it served. |
 | A list of which `restore-from` names nobody still holds | Operators who restore their members may well set up new mirrors too. |
-| Operators end the wait by deleting the list, and not by `risk-old-disks` | That gives true leave, so 40 free the rest, and there is no setting to undo. With `risk-old-disks` it takes 81. |
+| Operators end the wait by writing `any` over the list, and not by `risk-old-disks` | That gives true leave, so 40 free the rest, and there is no setting to undo. With `risk-old-disks` it takes 81. |
 | With no list, one mirror must name a store | A member that lists only relays, or whose proxy drops the header, would otherwise have no guard for ever, and never know. |
 | `status` gives only the hosts of mirrors | It is public, and a path or a user may be a secret. |
 
@@ -41,12 +41,12 @@ A snapshot of a whole disk keeps everything, and no rule can tell it from a rebo
 ## What it costs
 - **A guest that dies or is emptied with the members is awaited,** where one followed mirror used to end the wait. A hostile one can do the same. [That cannot be avoided](leave-to-vote.md#what-is-impossible), and the old rule forked there.
 - A chain that starts on time waits for all its mirrors, as [a late one](bugs/TP1-late-chain-waits-for-all-mirrors.md) did. To tell the two apart takes a clock.
-- A snapshot from before a member's first list is not guarded against emptied mirrors. `e9cccf82` guarded it, and halted new chains for that ([WA2](bugs/WA2-power-cut-before-any-block-is-followed.md)).
+- A member with no list goes by [the age of its mirrors' stores](#an-independent-test), and so by their clocks.
 - A member makes one request a block to each mirror. A mirror no longer asks each upstream once a second for its word.
 
 ## What was run
 **The model** (`lab/model/guests.go`) has two mirrors, one snapshot, and any number of restarts, restores and lost stores. The members act as one. It found no fork in 749,620 states of three heights, or in 3,349,098 of four.
-Five weakened rules each fork: no ID, one guest for all, any mirror for a guest, listing with no leave, and voting before the block is taken. So do a restored mirror that keeps its ID, and a snapshot from before any list.
+Five weakened rules each fork: no ID, one guest for all, any mirror for a guest, listing with no leave, and voting before the block is taken. So do a restored mirror that keeps its ID, and a snapshot from before any list, which is [guarded now](#an-independent-test).
 
 **The simulation** (`TestGuests`) passed its first 16 schedules, with 128 crashes and 16 restores of all. Of its planted flaws, no ID forks at seed 6, one guest for all forks at seed 3, and a list that drops nobody halts at seed 2.
 Its mirrors are fed by the simulation, hold no rounds, and meet no handover.
@@ -69,6 +69,44 @@ Its mirrors are fed by the simulation, hold no rounds, and meet no handover.
 **The fault scenarios** now have the default guard, but for the few that [the laboratory's page](../lab/README.md#fault-scenarios) names. Of the 100, 69 were played, with seven members on four cores, and 67 passed at once. Those include the restarts of all, the restores and `upgrade`.
 - `thieves` failed, since it takes a thief's blocks for proof of a link, and the thief had fetched them from the mirror. Its thieves now list none. It then passed.
 - `handover-amnesia` failed twice while builds filled the cores: once with a gap of 5.5 s after two slow heights, and once before any fault. In both, the logs show that the members had leave before the slow heights began. With no build beside it, it passed. That the load was the cause is inferred.
+
+## An independent test
+It found two faults, and both are mended.
+
+**With no list, emptied mirrors gave two values.** That was known for a snapshot from `e9cccf82`, which that release had guarded. A list that was lost or damaged did the same, since it looked just like the operator's step.
+On four real members, each case gave 13 rounds a second value (one run each).
+
+| option | verdict (by reasoning) |
+| --- | --- |
+| With no list, mirrors give no leave | It halts an upgrade of all at once, and a handover to a wholly new committee. |
+| A store counts once it has seen its height rise | Members that are restored one by one make it rise. That is [WO2](bugs/WO2-balancer-makes-a-rise.md) again. |
+| Keep `followed` for this case | It brings back the whole old mechanism, and its halts. |
+| **The store must be older than the start of the first height that the member lacks** | Chosen. A store that was there before a block could be made has not been emptied since that block. It needs no message from members, and stores of `e9cccf82` pass. |
+
+A store is as old as its mark. One from before marks is as old as the oldest thing in it. Neither is older than its folder, or than the mirror's `genesis.json`, so a member's store that is moved in counts as new.
+The operator's step is now the word `any` in place of the list, which no accident writes. The model forks without the rule, and not with it (927,792 states). The flaw `guests-any-age` plants it in the simulation.
+
+What remains, by reasoning:
+- A mirror whose clock was slow when it was emptied can pass for older than it is. A member that has a list reads no clock.
+- A member that knows no seal takes any answer, as in `e9cccf82`. That looks just like a chain that begins late.
+- Where the system tells no time of birth, a store of `e9cccf82` counts as made at its upgrade, and a copy that keeps its times counts as old. Upgrade such mirrors a block before their members.
+- A snapshot that holds the word `any` takes any store. The word lasts until the member's next block.
+
+**A list was never written again** if it was lost or waived while the member voted, since it was compared only with the one in memory. An operator who took the step just after 40 others had freed the member left it unguarded until its mirrors changed. The file is now read once a block.
+
+These ran once each after the first fix, on four members with a mirror each. A reader asked all eight for rounds throughout, and none got two values.
+
+| fault | result |
+| --- | --- |
+| Snapshots from `e9cccf82`, and emptied mirrors | None voted in 30 s. So it was with the members' old stores moved into the mirrors. With the true mirrors it went on. |
+| All members and mirrors are upgraded at once, and later restart after a handover | went on |
+| All restart, and every list is lost | went on |
+| All are restored with truncated lists, and the mirrors are emptied | None voted. With the true disks back, it went on once two had written `any`. |
+| All are restored, two mirrors too, the third is stale, and the true one is dead | None voted, and none did when it returned beside the restored ones. |
+| Old data folders, with the keys of today or of that time, beside true mirrors | went on |
+| Snapshots from before a handover, and emptied mirrors | None voted. With the true mirrors it went on, but for the member that had lost its renewed key. |
+
+[WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) is a known issue again. `setup` refuses only relays that are up, and never sees a list that is already in use.
 
 ## What is left
 The promise check still runs most steps with `risk-old-disks`. `experiments/guarded/promises.patch` gives it the guard, and compiles, but has never been played, since that takes ten cores. Nothing was run at 120 members.
