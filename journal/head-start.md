@@ -102,9 +102,33 @@ The same rule keeps early shares from leaving during an upgrade, until they can 
 The simulation also gained two checks. An early share leaves only in the head start, and nobody holds a round that could not be opened. It finds both planted flaws (`masks-counted` and `masks-too-soon`) within three schedules.
 The weakened schemes, with no ID in the base and with a threshold of f, are beaten in the tests of `internal/crypto/mask`, by attackers that the real scheme withstands.
 
+## The colluders at full size
+
+Somebody who had not written the code ran `tallylab chaos NAME --members 120` once each, on one machine of 32 cores, at `e6d54706`. No answer was wrong.
+The release before was not run beside it, so these runs do not show by themselves that colluders cannot make rounds slower than they could before.
+
+| scenario | outcome | lag | back to the head start after one honest member lost its disk | CPU of the run |
+| --- | --- | --- | --- | --- |
+| `kill` | passed | worst 30 ms, and 120 at a mirror | | 1,139 s in 165 |
+| `bad-masks` | passed | p50 37 ms, p99 166, with a new liar in each of 39 rounds | 10.4 s | 1,075 s in 172 |
+| `bad-parts` | **failed** | p50 37 ms; worst 80, and 150 at a mirror, outside the restart | **not in 40 s** | 4,095 s in 203 |
+
+- **The failure is open, and its cause is not known.** The colluders withheld their plain shares, so the head start needed the member that had restarted. Rounds went on by q plain shares.
+  Before the restart, the honest members had agreed on a key. We guess that false accusations slow the gossip's steps, while false news takes up its questions. The same scenario passes at 7 and 31 members.
+- Its p99 was 1.87 s. That fits the one round which waited for the restarted member, but the logs were not kept.
+- False accusations seem to cost each honest member about 0.2 cores (calculated from the last column). That is within the 0.33 that the colluders' accounts allow.
+- `kill` took about 700 s of CPU in earlier runs of CI, on another machine.
+
+At 7 members, on four busy cores:
+
+- Two colluders sent two members 320 false accusations, 320 questions and 2,560 early shares a second each. Those members used 10 s of CPU in a minute, and others 3 to 4. Their memory did not grow, and p99 was 36 ms.
+- Three halts began 260, 150 and 60 ms before a due time, and then came a handover with f members dead. The head start returned within 7 s each time, and P23 held.
+  That run failed on rounds 1 to 3, which were sealed 4 s late, before any fault, while a compiler shared the cores.
+- Parts with equal, opposite or infinite commitments spoil no key, and a check that overruns makes way for the round. Both now have tests.
+
 ## What is open
 
 - A lost early share sits in the same TCP stream as the plain share that follows, and may delay it. The runs above had no loss, so they cannot show that.
-- With f members down, the head start needs every other one. A member that has just started takes some seconds to join in.
+- With f members down, the head start needs every other one. A member that has just started takes some seconds to join in, and over 40 s in `bad-parts` at 120 members.
 - Each colluder can deny the gain for a second or two, twice in a committee, and for one round in 2,000. Their lies together can take up to 2% of rounds back to the old lag, which is enough to move a p99.
 - In the raw form of blocks, an active member mixes every member's shares once an epoch, so the epoch's first round may miss its head start.
