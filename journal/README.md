@@ -647,6 +647,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB10](bugs/KB10-crowded-cores-at-120.md) | On crowded cores, 120 members put rounds over 5 s apart | open | the fault scenarios |
 | [KB11](bugs/KB11-flood-slows-heights.md) | Under a flood, a height can take longer than its block lasts | open | the fault scenarios |
 | [SD1](bugs/SD1-colluders-beside-a-slow-disk.md) | Beside a slow disk, colluders can outlast the sealed rounds | open | a developer |
+| [HS1](bugs/HS1-head-start-stays-off-after-a-restart.md) | Under false accusations, the head start stays off after a restart | open | a tester |
 | [KB16](bugs/KB16-whole-blocks-in-a-large-committee.md) | Colluders can keep whole blocks out of a large committee | open | a review |
 | [KB18](bugs/KB18-members-stay-without-records.md) | Beyond f faults, members can stay without signing records | open | a review |
 | [KB19](bugs/KB19-chain-for-draws-is-late.md) | Faulty members make the rounds of a chain for draws late | open | the benchmark of draws |

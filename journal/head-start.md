@@ -113,7 +113,7 @@ The release before was not run beside it, so these runs do not show by themselve
 | `bad-masks` | passed | p50 37 ms, p99 166, with a new liar in each of 39 rounds | 10.4 s | 1,075 s in 172 |
 | `bad-parts` | **failed** | p50 37 ms; worst 80, and 150 at a mirror, outside the restart | **not in 40 s** | 4,095 s in 203 |
 
-- **The failure is open, and its cause is not known.** The colluders withheld their plain shares, so the head start needed the member that had restarted. Rounds went on by q plain shares.
+- **The failure is [open](bugs/HS1-head-start-stays-off-after-a-restart.md), and its cause is not known.** The colluders withheld their plain shares, so the head start needed the member that had restarted. Rounds went on by q plain shares.
   Before the restart, the honest members had agreed on a key. We guess that false accusations slow the gossip's steps, while false news takes up its questions. The same scenario passes at 7 and 31 members.
 - Its p99 was 1.87 s. That fits the one round which waited for the restarted member, but the logs were not kept.
 - False accusations seem to cost each honest member about 0.2 cores (calculated from the last column). That is within the 0.33 that the colluders' accounts allow.
@@ -125,6 +125,7 @@ At 7 members, on four busy cores:
 - Three halts began 260, 150 and 60 ms before a due time, and then came a handover with f members dead. The head start returned within 7 s each time, and P23 held.
   That run failed on rounds 1 to 3, which were sealed 4 s late, before any fault, while a compiler shared the cores.
 - Parts with equal, opposite or infinite commitments spoil no key, and a check that overruns makes way for the round. Both now have tests.
+
 ## A second reading of the secrecy
 
 The argument was read against the code, separately from its writing. No way was found to learn a round early with right clocks, or to get a wrong value. This is a reading and some tests, and no proof.

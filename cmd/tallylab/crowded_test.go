@@ -54,3 +54,10 @@ func TestThreeHundredMembersOutlastAnAttackOn32Cores(t *testing.T) {
 	}
 	playOn(t, 32, "bench --members 300 --attack all-and-pieces --regions --lookahead 348s --warmup 90s --rounds 60")
 }
+
+func TestTheHeadStartReturnsUnderFalseAccusationsOn32Cores(t *testing.T) {
+	if known.Bug(t, "HS1", `opened with early shares did not come in time`) {
+		return
+	}
+	playOn(t, 32, "chaos bad-parts --members 120")
+}

@@ -118,7 +118,7 @@ func (m *Machine) Active() bool { return m.active }
 // NoteReader tells that somebody waits for this member's next round, or has asked for its newest.
 func (m *Machine) NoteReader() { m.stayActive(uint64(readerTime/m.committee.Period()) + 2) }
 
-// NoteFarPeers tells how many peers are at other sites. If that is more than colluders could feign, an opener is
+// NoteFarPeers tells how many peers are at other sites. If that is over a third of them, an opener is
 // likely to be far too. A quiet member would then be a second long trip late, just when a mirror's chosen ones fail.
 func (m *Machine) NoteFarPeers(count int) {
 	if count > m.committee.Faults() {
