@@ -84,17 +84,21 @@ On four real members, each case gave 13 rounds a second value (one run each).
 | **The store must be older than the start of the first height that the member lacks** | Chosen. A store that was there before a block could be made has not been emptied since that block. It needs no message from members, and stores of `e9cccf82` pass. |
 
 A store is as old as its mark. One from before marks is as old as the oldest thing in it. Neither is older than its folder, or than the mirror's `genesis.json`, so a member's store that is moved in counts as new.
+**A wrong guess:** that files' times would do for every upgrade. `TestAnUpgradeToGuestsHaltsNothing` halted when all were upgraded at once, since its young chain was still behind its schedule, and so the mirror was newer than the next height's start.
+So a mirror also reads the height in `e9cccf82`'s file `followed`. If its store is older than that file and holds that block, it counts as dating from that height's start. The test is unchanged.
+
 The operator's step is now the word `any` in place of the list, which no accident writes. The model forks without the rule, and not with it (927,792 states). The flaw `guests-any-age` plants it in the simulation.
 
 What remains, by reasoning:
 - A mirror whose clock was slow when it was emptied can pass for older than it is. A member that has a list reads no clock.
+- On a chain that is behind its schedule, a member with no list may refuse a new store that has lost nothing. Its peers or its operator end that wait.
 - A member that knows no seal takes any answer, as in `e9cccf82`. That looks just like a chain that begins late.
-- Where the system tells no time of birth, a store of `e9cccf82` counts as made at its upgrade, and a copy that keeps its times counts as old. Upgrade such mirrors a block before their members.
+- Where the system tells no time of birth, a store of `e9cccf82` counts as made at its upgrade, and a copy that keeps its times counts as old. Upgrade such mirrors some blocks before their members.
 - A snapshot that holds the word `any` takes any store. The word lasts until the member's next block.
 
 **A list was never written again** if it was lost or waived while the member voted, since it was compared only with the one in memory. An operator who took the step just after 40 others had freed the member left it unguarded until its mirrors changed. The file is now read once a block.
 
-These ran once each after the first fix, on four members with a mirror each. A reader asked all eight for rounds throughout, and none got two values.
+These ran once each after the first fix, and before `followed` was read, on four members with a mirror each. A reader asked all eight for rounds throughout, and none got two values.
 
 | fault | result |
 | --- | --- |

@@ -188,16 +188,12 @@ func (m *mirror) open(ctx context.Context) error {
 		return err
 	}
 	m.Chain, m.newest.chain = chain, chain
-	// Mirrors of every release keep the genesis, so a store that is older than that file was filled by something else.
-	m.storeSince, err = durable.MadeAt(m.genesisPath())
+	m.store, err = store.Open(filepath.Join(m.Dir, "store"), chain, m.Log)
 	if err != nil {
 		return err
 	}
-	m.store, err = store.Open(filepath.Join(m.Dir, "store"), chain, m.Log)
-	if err == nil && m.store.Since().After(m.storeSince) {
-		m.storeSince = m.store.Since()
-	}
-	return err
+	m.storeSince = m.findSince()
+	return nil
 }
 
 // run lets its readers go once stop ends, and follows its upstreams until the last of them has gone.
