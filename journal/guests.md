@@ -110,6 +110,9 @@ These ran once each after the first fix, and before `followed` was read, on four
 | Old data folders, with the keys of today or of that time, beside true mirrors | went on |
 | Snapshots from before a handover, and emptied mirrors | None voted. With the true mirrors it went on, but for the member that had lost its renewed key. |
 
+The first row ran again at the end, with only the stores emptied, and ended the same. The weakened poll still forks, and the flaws `guard-*`, `guests-*` and `old-*` are all found.
+`TestARelayTakesNoForgedPastFromItsQuickestUpstream` failed once, with the true round where it wants a refusal. In a loop it did so 2 times in 150 with guests, and 5 times in 150 before them. The cause was not found.
+
 [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) is a known issue again. `setup` refuses only relays that are up, and never sees a list that is already in use.
 
 ## What is left
