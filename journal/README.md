@@ -56,7 +56,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Three hundred members, and a thousand](three-hundred-members.md)
 - [Where the time goes](where-the-time-goes.md): the servers' own notes, and the table of the brief's load
 - [Probing one machine](probing-one-machine.md): what sets the lag, and the return after a crash
-- [Coming back after a crash](coming-back.md): surplus hellos, lost sessions, and rejoining in turn
+- [Coming back after a crash](back-after-a-crash.md): surplus hellos, lost sessions, and rejoining in turn
 - [Lag in five regions](five-regions.md): distance, and what five changes gained
 
 ## Serving

@@ -1,76 +1,87 @@
-# Coming back after a crash
+# Coming back to an old chain
 
-After a crash of all 24 mirrors under [the brief's load](where-the-time-goes.md#after-a-crash-of-all-mirrors), every waiter was on time only 9.4 to 11.5 s after the restart, and 1.7 to 4.7 million reads were lost. The aim is 4 s and none.
-[A prototype](probing-one-machine.md) got 5.1 to 5.7 s, but its mirrors dropped 150,000 hellos, and nobody knew why. Figures are measured unless they are called calculated or argued.
+**The problem.** A member used to fetch blocks one at a time from height 1, and to open every round in order. By
+calculation, an empty disk took 11 to 48 hours on a chain of five years, and the member counted as faulty meanwhile.
+Damage was worse: a member dropped everything after a bad bit. With one bit flipped in a different place on each member,
+published rounds vanished from all of them. The scenario `bit-rot` shows it: on the first version, no round ever came again.
 
-To repeat a run, apply `experiments/returns/probes.patch` at commit 023393cc, and build both commands into `bin`. It counts the load's dials by cause, and takes out the changes that the first argument names.
+Now the store may have holes, `backfill` fills them, and `reveal` skips ahead.
 
-    python3 probe.py all --members 120 --uplink none --lookahead 166s --warmup 14s --read-warmup 4s \
-        --mirrors 24 --rate 300000 --waiters 40000 --shipped --clients 8
+## What to fetch first
+A certified block proves itself without its past, because the quorum that signed its headers had checked all that they
+hash. So a member asks for the newest block at once. Seals prove themselves too, and everything else is checked against one.
 
-## The first changes, and why hellos were dropped
-A mirror checks its genesis once. A client's first round takes back its other hellos, and it rejoins its mirrors in turn. Each row is one run on 32 cores, of which the host took at most 0.6%. No answer was wrong.
-
-| variant | every waiter on time, s | reads lost, millions | hellos given up: waiters'; readers' | waiters' handshakes that resumed |
-| --- | --- | --- | --- | --- |
-| those three, kept sessions, and a round trip from the head | 5.5 | 1.02 | 137,000; 56,000 | 100% |
-| without the last two | 6.0 | 0.80 | 136,000; 57,000 | 63% |
-| no hello taken back | **13.5** | 3.44 | 240,000; 80,000 | 100% |
-| all rejoin within 13.5 s, as before | 5.3 | 1.08 | 153,000; 67,000 | 100% |
-| the wait between rejoins is 8 times a dial's, as shipped, and not 32 | 5.4 | 0.45 | 128,000; 53,000 | 100% |
-
-Half of the mirrors were on time in 0.9 to 1.0 s. **Taking hellos back is most of the gain.** Rejoining in turn showed none here, since reads had five seconds of backlog before it began.
-
-**The dropped hellos came from the search, and from the load's readers.** In the first row, clients with no feed decided on 171,000 dials of a search, against 25,000 second and third dials of a hurry. The machine meanwhile finished only 13,000 handshakes a second.
-
-| cause | dials | change |
+| priority | what | how it is asked for |
 | --- | --- | --- |
-| Dying takes the mirrors a second. Streams that were cut after the round was overdue were searched at once, and the rest 2.1 s after the crash. | 44,000 at 2.1 s, and 28,000 just after the restart | A cut while the round is overdue counts as a try. |
-| The search came 3.5 s after a mirror's last dial began, however late that was refused. | 125,000 | It counts from the refusal. |
-| A stream's head ended the excuse of all mirrors that had been down, just ahead of its round. | 48,000, which the load mostly took back before it began them | The excuse lasts until that stream has had its round trip. |
-| The hurry gave a busy mirror 600 ms. | 25,000 | A mirror that was down gets 1.8 s. |
-| The load's 3,000 readers hung up after 250 ms, and began again. None got in for 4 s. | 50,000 | None: see below. |
+| urgent | the newest block; the seals and shares of unopened rounds; recent openings; holes that have just appeared | of 1, 2, 4 and then 8 peers at a time, until one delivers |
+| the past | openings and their seals, then commitments, then shares, each newest first | four batches at a time, checked at low priority |
 
-[An earlier change to those readers](bugs/KB21-briefs-load-loses-reads.md#causes-and-fixes) was undone, because it left out that a real client asks all its servers after 2.5 s. Ours did that too (commit 59d43d69), but gained nothing and lacked files for 1,500 connections. It is undone again.
+Commitments and shares come last because they are nearly all of the bytes, and only transcripts and audits need them.
 
-**Few handshakes resumed because package tls forgets a session after any failed handshake,** and so after each hello that is shed or taken back. A session now outlasts three failures in a row.
-The load's readers still resume few, since they meet most mirrors for the first time.
+**A wrong first idea: fetch the tip's headers, and then its shares like any other hole.** Colluders can be the first to hold
+a block's certificates. They could show the headers and withhold the rest, and the member would have left the height for a
+block that no honest store had yet. The second idea, headers with shares, was still wrong. A new tip replaces the old one, and
+the old block survives only as its seal. Colluders who gave every honest member the tip alone would have destroyed that block
+everywhere. So the tip, its shares and the seal before it are one message, and the last two are stored no later than the first.
 
-## With all changes
-**The aim is missed.** These are three runs, one after another, with no run of the old code between them. No answer was wrong.
+## Whom to ask
+A peer's word only decides whom to ask, so the cost of a liar is time. These figures are from the simulation in
+`internal/member/backfill`, which runs one member's real rules among 119 scripted peers, of which 39 are silent, lie, refuse or dawdle.
 
-| the load's readers | the host took | every waiter on time, s | reads lost, millions | waiters' hellos given up | dials of a search with no feed |
-| --- | --- | --- | --- | --- | --- |
-| **as they are** | 0.8% | **4.8** | 0.89 | 70,000 | 48,000 |
-| as the Go client | 2.6%; 0.8% | 4.5; 5.9 | 1.02; 1.50 | 90,000; 110,000 | 46,000; 111,000 |
+| over 1,000 seeds, with round trips of up to 200 ms and up to 5% loss | slowest |
+| --- | --- |
+| an empty store holds all that the unopened rounds need, on chains of up to 65 million rounds | 2.9 s |
+| a damaged record is fetched, in the midst of fetching the past | 0.8 s |
+| a member that missed a height has the new tip | 1.3 s |
 
-The machine finishes at most 22,000 handshakes a second, from about 1 s after the restart, so the last waiters still meet the search. Reads resume after about 5 s, with a full backlog, and then only keep pace.
-The genesis and the last changes to the search were not measured one by one.
+At first only silence widened the search. The simulation found colluders that answered just before the wait ran out, so
+that they were asked one after another, and the member was not ready after 30 s. Now every failure widens it.
 
-When all 40,000 started at once (`--together`, one run, with only the first changes), 33,000 had a round within 5 s, and 1.08 million reads were lost. That aim is missed too.
+For the past, the member asks whichever peer has kept it waiting least, so 39 colluders get a third of its time and no more.
+The past of 30,000 rounds took 17 s among honest peers, and at most 27 s with colluders (simulated).
 
-`TestWatchHasNoGaps` had a round up to 1.35 s late in 3 runs of 1,600, and with the old rules in none of 762. Both traces show a hurry behind a silent mirror, as the old rules allow too. A rise is not ruled out.
+A peer that lacks a batch says where its own hole begins, and is next asked for what lies below that. One refusal thus covers a
+hole of any size, and records that nobody has cannot hide older ones that somebody does. The alternative, remembering which peer
+refused which batch, needs a table that grows with the chain. Holes that nobody can fill cost about four small requests a second.
 
-## The promises
-- **A client with one feed must not be its mirror's prisoner.** Hostile mirrors could cut their streams just as a round fell overdue, and have the search put off by 1.5 s. So a mirror that waits for its turn is searched as soon as a round is overdue.
-- **A liar could end one outage after another,** by cutting its stream after each round, and have the good mirror's hello taken back each time. So that happens once in 16 s.
-- **Rejoining over a fixed minute would leave every client exposed for that long.** So the wait follows how long dials wait, and a client of idle mirrors is back as soon as before. Hostile mirrors that sign slowly can still draw it out to a minute. A client then needs a search, and has 2.4 s for its dial.
-- **A whole crowd's search can overwhelm the one good mirror, before this change and after.** In `lab/storm`, all eight crashed for a second, and seven then held rounds back. The table has the longest lag, in s. P30 allows 3.
+## Where to go on opening
+A member must never help to open a round while an earlier one is unopened and left behind, or the chain would have a gap.
+So it skips only on proof. An honest member releases shares at most 64 rounds beyond its first unopened one. Any round with a
+valid proof therefore shows that all rounds 64 before it are out. A member that is shown one goes on from there, in order. It does not
+store the round that it was shown, because colluders may have opened that one privately, ahead of those before it.
 
-  | the seven turn after, s | 5.5 | 7.5 | 9.5 | 11.5 | 13.5 | 15.5 |
-  | --- | --- | --- | --- | --- | --- | --- |
-  | before | 5.8 | 4.8 | 2.7 | 1.7 | 0.8 | 0.4 |
-  | waiting 32 times as long as a dial | 6.0 | 5.4 | 4.6 | 2.5 | 1.0 | 0.7 |
-  | **8 times, as shipped** | 6.0 | 5.2 | 3.1 | 1.9 | 0.8 | 0.4 |
+If every store is lost, nobody can show a round. Four ways to find the place were considered:
 
-## What failed
-- **Taking hellos back at a first start.** Distant clients had paid for them already, and `far-crowd-starts` cost 8.7 handshakes where 8.5 are allowed. A real client's first hearing needs them all anyway.
-- **Giving a stream its round trip from its head** did nothing by itself, since the client's patience had run out before.
-- **Hanging up from the feed's own step** raced with the stream's leaving its line, which then dialled again.
-- **Using the new rules on leases too** failed `far-and-one-hangs`, where a round came 5.11 s after a NAT's rebinding. The trace suggests two rebindings within 2 s, which the old rules fail as well, for about one seed in six.
-  Dialling sooner cost 0.16 handshakes where 0.05 are allowed. So leases keep their rules, and that weakness.
-- **A profile of the return found nothing large.** On four overloaded cores, TLS took 36%, the collectors 7% and accepting 3.5%.
+| start from | verdict |
+| --- | --- |
+| the oldest block beside the keys | Unsafe: a member that was itself catching up holds only later blocks, and enough of those would leave a gap. |
+| the round that the newest block's making waited for | Safe, but after a stall of agreement it is older than the blocks that are kept. |
+| a round copied beside the keys every 32 rounds | Built, and taken out. It was safe, but for a moment members denied rounds that they had served after the copy. |
+| **the newest round, which the store writes beside the keys** | Chosen. The store already wrote it to a second file, so moving that file cost nothing. |
 
-## Streams while no connection can be opened
-With every dial failing, a Go client lost its stream in two ways. Reads borrowed its connection, and the failed dial for another ended its turn: that is mended.
-Or a block's first round came over 3 s late in the middle of a request, and its seal had to be read again on a second connection. That remains, and so does the renewal of a stream that is behind.
+Members' copies differ if one was down, and the later ones would never release the earlier rounds again. So a member that is asked
+for a round which it knows to be out, but has lost, answers with its share. The same answer lets members open a round again that
+all of them have lost. They try that only when fetching has stopped filling the holes.
+
+## When a share may leave
+That rule used to be spread over four exits of the function that also paced overdue rounds. It is now `mayLeave`, which is checked
+again at the send, and pacing can only hold a share back. These faults were planted one at a time, and each failed `go test`:
+a service whose clock is 1 s early; a member that is behind saying "no more", in the machine and in the service; a member that exits
+on damage, in the wiring and in `reveal`; a skip to 8 rounds before; no widening; no hurry for damage.
+
+## Measured
+`lab/scripts/return.sh` ran twice on a synthetic chain of 5 million rounds, with four members on a machine that other work kept
+saturated. One member was down, so the beacon stood still until the member with the empty store took part.
+
+| from the start of its process | first run | second run |
+| --- | --- | --- |
+| it serves the newest round | 1.0 s | 2.3 s |
+| a new round opens with its share | 1.1 s | 2.4 s |
+| it may vote | 1.1 s | 2.4 s |
+| it serves the round 100,000 before | 29 s | 39 s at most |
+
+At 120 members, in `wipe-record`, 39 that had lost everything but their keys served the newest round again after 3.5 s. That chain was young.
+
+Five openings were damaged in the second run, three of them on the member that was fetching the past. Each got one 503, and was
+served again 0.02 s later. At the first run's rate, five years of rounds would be readable after about six hours (calculated). Their
+shares take longer, since 525 GB are 16 hours at 75 Mbit/s.

@@ -1,0 +1,76 @@
+# Coming back after a crash
+
+After a crash of all 24 mirrors under [the brief's load](where-the-time-goes.md#after-a-crash-of-all-mirrors), every waiter was on time only 9.4 to 11.5 s after the restart, and 1.7 to 4.7 million reads were lost. The aim is 4 s and none.
+[A prototype](probing-one-machine.md) got 5.1 to 5.7 s, but its mirrors dropped 150,000 hellos, and nobody knew why. Figures are measured unless they are called calculated or argued.
+
+To repeat a run, apply `experiments/returns/probes.patch` at commit 023393cc, and build both commands into `bin`. It counts the load's dials by cause, and takes out the changes that the first argument names.
+
+    python3 probe.py all --members 120 --uplink none --lookahead 166s --warmup 14s --read-warmup 4s \
+        --mirrors 24 --rate 300000 --waiters 40000 --shipped --clients 8
+
+## The first changes, and why hellos were dropped
+A mirror checks its genesis once. A client's first round takes back its other hellos, and it rejoins its mirrors in turn. Each row is one run on 32 cores, of which the host took at most 0.6%. No answer was wrong.
+
+| variant | every waiter on time, s | reads lost, millions | hellos given up: waiters'; readers' | waiters' handshakes that resumed |
+| --- | --- | --- | --- | --- |
+| those three, kept sessions, and a round trip from the head | 5.5 | 1.02 | 137,000; 56,000 | 100% |
+| without the last two | 6.0 | 0.80 | 136,000; 57,000 | 63% |
+| no hello taken back | **13.5** | 3.44 | 240,000; 80,000 | 100% |
+| all rejoin within 13.5 s, as before | 5.3 | 1.08 | 153,000; 67,000 | 100% |
+| the wait between rejoins is 8 times a dial's, as shipped, and not 32 | 5.4 | 0.45 | 128,000; 53,000 | 100% |
+
+Half of the mirrors were on time in 0.9 to 1.0 s. **Taking hellos back is most of the gain.** Rejoining in turn showed none here, since reads had five seconds of backlog before it began.
+
+**The dropped hellos came from the search, and from the load's readers.** In the first row, clients with no feed decided on 171,000 dials of a search, against 25,000 second and third dials of a hurry. The machine meanwhile finished only 13,000 handshakes a second.
+
+| cause | dials | change |
+| --- | --- | --- |
+| Dying takes the mirrors a second. Streams that were cut after the round was overdue were searched at once, and the rest 2.1 s after the crash. | 44,000 at 2.1 s, and 28,000 just after the restart | A cut while the round is overdue counts as a try. |
+| The search came 3.5 s after a mirror's last dial began, however late that was refused. | 125,000 | It counts from the refusal. |
+| A stream's head ended the excuse of all mirrors that had been down, just ahead of its round. | 48,000, which the load mostly took back before it began them | The excuse lasts until that stream has had its round trip. |
+| The hurry gave a busy mirror 600 ms. | 25,000 | A mirror that was down gets 1.8 s. |
+| The load's 3,000 readers hung up after 250 ms, and began again. None got in for 4 s. | 50,000 | None: see below. |
+
+[An earlier change to those readers](bugs/KB21-briefs-load-loses-reads.md#causes-and-fixes) was undone, because it left out that a real client asks all its servers after 2.5 s. Ours did that too (commit 59d43d69), but gained nothing and lacked files for 1,500 connections. It is undone again.
+
+**Few handshakes resumed because package tls forgets a session after any failed handshake,** and so after each hello that is shed or taken back. A session now outlasts three failures in a row.
+The load's readers still resume few, since they meet most mirrors for the first time.
+
+## With all changes
+**The aim is missed.** These are three runs, one after another, with no run of the old code between them. No answer was wrong.
+
+| the load's readers | the host took | every waiter on time, s | reads lost, millions | waiters' hellos given up | dials of a search with no feed |
+| --- | --- | --- | --- | --- | --- |
+| **as they are** | 0.8% | **4.8** | 0.89 | 70,000 | 48,000 |
+| as the Go client | 2.6%; 0.8% | 4.5; 5.9 | 1.02; 1.50 | 90,000; 110,000 | 46,000; 111,000 |
+
+The machine finishes at most 22,000 handshakes a second, from about 1 s after the restart, so the last waiters still meet the search. Reads resume after about 5 s, with a full backlog, and then only keep pace.
+The genesis and the last changes to the search were not measured one by one.
+
+When all 40,000 started at once (`--together`, one run, with only the first changes), 33,000 had a round within 5 s, and 1.08 million reads were lost. That aim is missed too.
+
+`TestWatchHasNoGaps` had a round up to 1.35 s late in 3 runs of 1,600, and with the old rules in none of 762. Both traces show a hurry behind a silent mirror, as the old rules allow too. A rise is not ruled out.
+
+## The promises
+- **A client with one feed must not be its mirror's prisoner.** Hostile mirrors could cut their streams just as a round fell overdue, and have the search put off by 1.5 s. So a mirror that waits for its turn is searched as soon as a round is overdue.
+- **A liar could end one outage after another,** by cutting its stream after each round, and have the good mirror's hello taken back each time. So that happens once in 16 s.
+- **Rejoining over a fixed minute would leave every client exposed for that long.** So the wait follows how long dials wait, and a client of idle mirrors is back as soon as before. Hostile mirrors that sign slowly can still draw it out to a minute. A client then needs a search, and has 2.4 s for its dial.
+- **A whole crowd's search can overwhelm the one good mirror, before this change and after.** In `lab/storm`, all eight crashed for a second, and seven then held rounds back. The table has the longest lag, in s. P30 allows 3.
+
+  | the seven turn after, s | 5.5 | 7.5 | 9.5 | 11.5 | 13.5 | 15.5 |
+  | --- | --- | --- | --- | --- | --- | --- |
+  | before | 5.8 | 4.8 | 2.7 | 1.7 | 0.8 | 0.4 |
+  | waiting 32 times as long as a dial | 6.0 | 5.4 | 4.6 | 2.5 | 1.0 | 0.7 |
+  | **8 times, as shipped** | 6.0 | 5.2 | 3.1 | 1.9 | 0.8 | 0.4 |
+
+## What failed
+- **Taking hellos back at a first start.** Distant clients had paid for them already, and `far-crowd-starts` cost 8.7 handshakes where 8.5 are allowed. A real client's first hearing needs them all anyway.
+- **Giving a stream its round trip from its head** did nothing by itself, since the client's patience had run out before.
+- **Hanging up from the feed's own step** raced with the stream's leaving its line, which then dialled again.
+- **Using the new rules on leases too** failed `far-and-one-hangs`, where a round came 5.11 s after a NAT's rebinding. The trace suggests two rebindings within 2 s, which the old rules fail as well, for about one seed in six.
+  Dialling sooner cost 0.16 handshakes where 0.05 are allowed. So leases keep their rules, and that weakness.
+- **A profile of the return found nothing large.** On four overloaded cores, TLS took 36%, the collectors 7% and accepting 3.5%.
+
+## Streams while no connection can be opened
+With every dial failing, a Go client lost its stream in two ways. Reads borrowed its connection, and the failed dial for another ended its turn: that is mended.
+Or a block's first round came over 3 s late in the middle of a request, and its seal had to be read again on a second connection. That remains, and so does the renewal of a stream that is behind.
