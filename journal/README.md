@@ -22,8 +22,10 @@ Many entries below are marked with their version. The older ones may use [names 
 - [A shorter lookahead](shorter-lookahead.md), and the schedule of up to 1,000 members
 - [Which consensus engine](consensus-engine.md) (version 2)
 - [The record holds the lock](signing-record.md) (partly replaced)
+- [Slow disks](slow-disks.md): no sync in the timed steps of a vote
 - [How a member that has lost its record votes again](lost-records.md) (version 2)
 - [Peers give a restarted member leave to vote](leave-to-vote.md): the guard against old disks
+- [Guests give leave after a restart of all](guests.md): the mirrors' half of that guard, and the IDs of stores
 - [Why the members' rules hold](why-the-rules-hold.md): the arguments for the protocol page
 - [How a member goes from one committee to the next](handovers.md) (version 2)
 - [A handover that no resume can undo](final-handovers.md): notices, safe resumes, and giving a block up
@@ -49,15 +51,18 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Four failures that looked like slow cryptography](message-cost.md)
 - [A cheaper vote, and bundles that fill no link](cheaper-votes.md)
 - [Opening a round only where somebody is waiting](quiet-members.md) (version 2)
+- [A head start for every share](head-start.md)
 - [Cheaper arithmetic for opening, dealing and checking](cheaper-arithmetic.md) (version 2)
 - [What a member costs, and what keeps a round's path clear](a-members-cost.md)
 - [Keeping other work away from the due time](off-peak.md) (version 2)
 - [What several machines showed](several-machines.md) (version 2)
 - [Three hundred members, and a thousand](three-hundred-members.md)
 - [Where the time goes](where-the-time-goes.md): the servers' own notes, and the table of the brief's load
+- [First copies first](first-copies-first.md): who gets full cores, and the table after that change
 - [Probing one machine](probing-one-machine.md): what sets the lag, and the return after a crash
 - [Coming back after a crash](back-after-a-crash.md): surplus hellos, lost sessions, and rejoining in turn
 - [Lag in five regions](five-regions.md): distance, and what five changes gained
+- [The head start on real machines](opening-at-the-speed-of-light.md): what it gains in five regions, and why far members stay active
 
 ## Serving
 - [How history lies on disk](storage-layout.md) (both versions)
@@ -94,6 +99,7 @@ Many entries below are marked with their version. The older ones may use [names 
 ## Readers
 - [The lineage: how readers follow a change of members](lineage.md) (version 2)
 - [One line for each server](go-client-lines.md): how the Go client queues reads, and drives feeds, leases and tiles
+- [Dialling](dialling.md): names, addresses and forgotten connections, in Go and in Node
 - [One hearing in the clients](clients-hearing.md): who must confirm an answer, and which clock says that a client is on time
 - [A lineage that colluders have made long](long-lineages.md) (version 3)
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
@@ -729,14 +735,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [WD2](bugs/WD2-race-tests-starve.md) | Two tests failed under the race detector on a starved machine | fixed | CI |
 | [WP4](bugs/WP4-old-rounds-wait-for-several-hearings.md) | With most mirrors dead, reads of an earlier committee's rounds take up to 16 s | open | a tester |
 | [WP3](bugs/WP3-emptied-mirrors-in-a-rolling-restart.md) | Mirrors that are emptied during a rolling restart halt the beacon | fixed | a tester |
-| [WA2](bugs/WA2-power-cut-before-any-block-is-followed.md) | A power cut just after a chain's second block halts it | open | a tester |
+| [WA2](bugs/WA2-power-cut-before-any-block-is-followed.md) | A power cut just after a chain's second block halts it | fixed | a tester |
 | [WC2](bugs/WC2-steady-line-wobbles.md) | A pool of readers that rest had reads failed in waves | fixed in part | a tester |
-| [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | Members that list only relays halt after a restart | fixed in part | a tester |
+| [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | Members that list only relays halt after a restart | fixed | a tester |
 | [WD1](bugs/WD1-scenario-fails-on-a-slow-machine.md) | `draws-crashes` failed now and then | fixed in part | CI |
 | [WC1](bugs/WC1-slow-reader-loses-a-batch.md) | A slow reader of `ticket batch` lost every ticket | fixed | a tester |
 | [WO1](bugs/WO1-stale-word-counts-as-an-answer.md) | One stale word made an emptied mirror count as having answered | fixed | a tester |
 | [WO2](bugs/WO2-balancer-makes-a-rise.md) | Two restored mirrors behind one address looked like a rise | fixed | a tester |
-| [WO3](bugs/WO3-first-block-is-never-followed.md) | A mirror never followed the first block after a start | fixed in part | a tester |
+| [WO3](bugs/WO3-first-block-is-never-followed.md) | A mirror never followed the first block after a start | fixed | a tester |
 | [YD1](bugs/YD1-backlog-keeps-a-replaced-seal.md) | After a resume, a client on leases gave a backlog's rounds with the replaced certificate | fixed | a tester |
 | [YD2](bugs/YD2-steady-line-counts-as-growing.md) | A long line of reads that did not grow had reads failed | fixed | a tester |
 | [YL3](bugs/YL3-read-dials-in-a-backlog.md) | A read that was held back in a halt opened a connection in the backlog | fixed | CI |
@@ -786,6 +792,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [XK1](bugs/XK1-empty-mirror-lifts-the-guard.md) | A mirror that was catching up lifted the guard against old disks | fixed | a tester |
 | [XK2](bugs/XK2-backup-gets-the-wrong-label.md) | A backup named the wrong chain, and could not be restored | fixed | a tester |
 | [XK3](bugs/XK3-empty-mirrors-stall.md) | Empty mirrors that listed each other stalled for 45 s at their start | fixed | a tester |
+| [PR1](bugs/PR1-one-hung-name-stalls-node.md) | One name that hung stalled a Node program | fixed | a tester |
+| [PR2](bugs/PR2-second-name-server-is-not-reached.md) | The second name server was not reached | fixed | a tester |
+| [PR3](bugs/PR3-second-address-is-never-tried.md) | The Go client never tried a name's second address | fixed | a tester |
+| [PR4](bugs/PR4-distant-mirror-with-ipv6.md) | Node could not reach a distant mirror that had an IPv6 address too | fixed | a tester |
+| [PR9](bugs/PR9-read-on-a-forgotten-connection.md) | A read failed on a connection that a NAT had forgotten | fixed | a tester |
+| [PR10](bugs/PR10-name-with-an-umlaut.md) | The Go client could not reach a host whose name has an umlaut | fixed | a tester |
+| [PR11](bugs/PR11-proxy-with-only-x25519.md) | The Go client could not reach a proxy that offers only X25519 | fixed | a tester |
+| [DN1](bugs/DN1-clients-stall-while-dns-is-down.md) | While DNS was down, clients stalled beside healthy mirrors | fixed | a tester |
 | [XK4](bugs/XK4-mirror-vouches-for-old-disks.md) | A mirror caught up from a restored member, and lifted the guard against old disks | fixed | a tester |
 | [WR1](bugs/WR1-live-test-server-falls-behind.md) | The tests' live server fell behind the clock on a busy machine | fixed | CI |
 | [WR2](bugs/WR2-devnet-ends-before-its-scripts.md) | A test's devnet ended while its scripts waited for their turns | fixed | a developer |

@@ -52,6 +52,8 @@ type Config struct {
 	RestoreFrom []*upstream.Server
 	// Organisers are the keys of those whose claims this member offers before all others.
 	Organisers []spec.Hash
+	// NoHeadStart keeps this member from sending or using early shares.
+	NoHeadStart bool
 	// Upgrade bears on when the members switch to another protocol.
 	Upgrade upgrade.Choices
 	// Dial connects to another member's Listen address.
@@ -164,7 +166,6 @@ func (m *member) run(ctx context.Context, p process) error {
 			Now: m.Now, CaughtUp: m.reveal.CaughtUp, OnReader: m.NoteReader, Notes: m.notes,
 			Limits: cmp.Or(m.Limits, api.MemberLimits()), Reserved: listeners[3],
 			Status: m.monitor.JSON, Evidence: m.evidence.File,
-			Decided:     func() uint64 { return min(m.counts.Decided.Load(), m.store.Head().Certified) },
 			TakesClaims: func() bool { return m.roster.HasSeatIn(m.Chain.CommitteeOfHeight(m.pool.NextHeight())) },
 		})
 	})
@@ -190,11 +191,12 @@ func (m *member) connect(listener net.Listener) (err error) {
 		Deliver: func(ctx context.Context, from int, lane mesh.Lane, data []byte) error {
 			return m.receive(ctx, m.Deliver, from, lane, data)
 		},
-		Linked: m.reveal.Linked, Answer: m.answerCall, AnswerAtOnce: m.answerHearing, MaxCall: changes.MaxMessage,
+		Linked: m.Linked, Answer: m.answerCall, AnswerAtOnce: m.answerHearing, MaxCall: changes.MaxMessage,
 	})
 	if err != nil {
 		return err
 	}
+	m.reveal.FarPeers = m.mesh.FarPeers
 	return m.updateLinks(m.store.Head())
 }
 

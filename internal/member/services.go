@@ -25,6 +25,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/monitor"
 	"tallyglass.example/tallyglass/internal/member/order"
+	"tallyglass.example/tallyglass/internal/member/parts"
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
@@ -74,6 +75,7 @@ type Services struct {
 	changes   *changes.Service
 	pool      *pool.Pool // belongs to no committee, so claims wait through a handover
 	reveal    *reveal.Service
+	parts     *parts.Service
 	fetcher   *fetch.Fetcher
 	history   *historyPeers
 	monitor   *monitor.Monitor
@@ -192,12 +194,13 @@ func (s *Services) build() (err error) {
 	if err := errors.Join(err, s.resumeHandingOn(head), s.openUpgrades()); err != nil {
 		return err
 	}
-	s.guard = s.newGuard()
+	var guests *fetch.Guests
+	s.guard, guests = s.newGuard()
 	s.pool = pool.New(s.Chain, s.store, s.Organisers)
 	requests := &requestFolder{dir: keyfolder.RequestsPath(s.keyFolder.dir)}
 	s.changes = changes.New(changes.Config{
 		Chain: s.Chain, Store: s.store, Net: s.out, Call: s.transport.Call, Contacts: s.contacts, Isolated: s.isolated,
-		Admit: s.admit, Awaited: func() { s.fetcher.HearsPeers() },
+		Admit: s.admit, Awaited: s.guard.HearsPeers,
 		Keys: s.roster.Sets, WouldHalt: s.wouldHalt, Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
 	})
 	if err := s.updateAgreement(head); err != nil {
@@ -205,21 +208,26 @@ func (s *Services) build() (err error) {
 	}
 	s.notes = phases.New(phases.Config{Chain: s.Chain, Newest: head.Round, Now: s.Now, Log: s.Log, Others: s.othersOf})
 	caught := func(peer int) { s.monitor.NoteWrongShare(peer) }
+	s.parts = parts.New(parts.Config{
+		Chain: s.Chain, Roster: s.roster, Net: s.out, Now: s.Now, Seed: s.Seed + 5, Off: s.NoHeadStart,
+		Next: func() uint64 { return s.reveal.Next() },
+	})
 	s.reveal = reveal.New(reveal.Config{
 		Chain: s.Chain, Roster: s.roster, Store: s.store, Net: s.out, Now: s.Now, Seed: s.Seed, OnWrongShare: caught,
 		OnShareHeardOf: func(peer int, round uint64) { s.monitor.NoteShare(peer, round) }, Notes: s.notes,
+		MaskKey: s.parts.Key,
 	})
 	s.history = &historyPeers{services: s, questions: inbox.New(account.Rest), others: inbox.New(account.Rest)}
 	s.fetcher = fetch.New(fetch.Config{
 		Chain: s.Chain, Store: s.store, Servers: s.RestoreFrom, Member: s.history, Cores: runtime.GOMAXPROCS(0) / 2,
-		Seed: s.Seed + 1, Log: s.Log, Failed: fetch.WarnOf(s.Log), Hearings: s.hearings,
+		Seed: s.Seed + 1, Log: s.Log, Failed: fetch.WarnOf(s.Log), Hearings: s.hearings, Guests: guests,
 	})
 	s.monitor = monitor.New(monitor.Config{
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,
 		LinkedAt: s.transport.LinkedAt, Refused: s.transport.Refused,
 		Evidence: s.evidence.Against, Requests: s.changes.Pending, Now: s.Now, Log: s.Log,
 		Renewing: s.changes.Renewing, KeepsKeys: s.keepsKeys.Load, Protocol: s.upgrades.Report,
-		HeldUp: func() bool { return s.guard.Waits() && s.fetcher.HoldsUp() },
+		HeldUp: s.guard.HeldUp,
 		Lost:   func() string { return fetch.Describe(s.fetcher.Lost()) },
 	})
 	return nil
@@ -237,6 +245,7 @@ func (s *Services) Run(ctx context.Context) error {
 	g.Go(func() error { s.answerOverLinks(ctx); return nil })
 	g.Go(func() error { return s.holdHearings(ctx) })
 	g.Go(func() error { return s.reveal.Run(ctx) })
+	g.Go(func() error { s.parts.Run(ctx); return nil })
 	g.Go(func() error { return s.fetcher.Follow(ctx) })
 	g.Go(func() error { return s.history.handle(ctx, s.history.questions) })
 	g.Go(func() error { return s.history.handle(ctx, s.history.others) })
@@ -271,6 +280,12 @@ func (s *Services) Close() error {
 
 // Store returns the history that the member serves.
 func (s *Services) Store() *store.Store { return s.store }
+
+// Linked tells of a new link, before any message comes on it.
+func (s *Services) Linked(ctx context.Context, peer int) {
+	s.reveal.Linked(ctx, peer)
+	s.parts.Linked(peer)
+}
 
 // NoteReader tells that somebody waits for this member's next round, or has asked for its newest.
 func (s *Services) NoteReader() { s.reveal.NoteReader() }

@@ -31,6 +31,8 @@ const (
 	// ListenTicks is for how many seconds of its own running a server listens before it
 	// raises an alarm. That is long enough for links to come up and for news to arrive.
 	ListenTicks = 6
+	// SlowSync is the longest that a sound disk usually takes for a sync.
+	SlowSync = 250 * time.Millisecond
 )
 
 // HaltAfter returns for how long no round must have come, for that to be a halt. It is longer
@@ -101,6 +103,8 @@ type Report struct {
 	Requests []Request `json:"requests,omitempty"`
 	// Lost names the records that ViewOf lacks, and that none of the members it reaches has.
 	Lost string `json:"lost,omitempty"`
+	// HeldUp names the mirror for which the first vote of ViewOf waits, and the step that ends the wait.
+	HeldUp string `json:"held_up,omitempty"`
 	// Standing is nil if ViewOf has a seat in the newest committee.
 	Standing *Standing `json:"standing,omitempty"`
 	// OperatorKeyReplaced is set if ViewOf's seat has got another operator key, and has kept its node keys.
@@ -165,11 +169,18 @@ type Claims struct {
 	HasRecord     bool   `json:"has_record"`
 	Votes         bool   `json:"votes"`
 	Resumed       bool   `json:"resumed"`
+	SyncMS        uint32 `json:"slow_sync_ms,omitempty"` // zero unless a sync takes longer than [SlowSync]
 	version.Stance
 }
 
 // TakesPart reports whether a member counts towards the margin.
 func (m Member) TakesPart() bool { return m.State == OK || m.State == Fetching }
+
+// HasSlowDisk reports whether a member says so. It counts towards the margin all the same.
+func (m Member) HasSlowDisk() bool { return m.Says != nil && m.Says.SyncMS > 0 }
+
+// CannotVote reports whether a member is there, and says that it does not vote.
+func (m Member) CannotVote() bool { return m.Present() && !m.Says.Votes }
 
 // NotAnswering is the Detail of a Silent member from which nothing comes at all.
 const NotAnswering = "it does not answer"
@@ -256,7 +267,7 @@ func Parse(data []byte) (r Report, err error) {
 	if err != nil || r.ViewOf == "" || r.Relays < 0 || empty || len(r.Members) > spec.MaxMembers {
 		return Report{}, fmt.Errorf("%w answer: it is not a status report", spec.ErrMalformed)
 	}
-	texts := []string{r.ViewOf, r.State, r.Agreement.State, r.Agreement.Why, r.Lost}
+	texts := []string{r.ViewOf, r.State, r.Agreement.State, r.Agreement.Why, r.Lost, r.HeldUp}
 	if resume := r.Agreement.Resume; resume != nil {
 		texts = append(texts, resume.Candidates...)
 	}

@@ -12,12 +12,15 @@
 //	draws.go      how organisers register draws, how colluders attack that, and what must hold of it
 //	olddisks.go   the scripts that attack with old signing records, and with silence towards lost ones
 //	guard.go      the script in which members have the guard against old disks
+//	guests.go     the script in which they have mirrors too
 //	intents.go    the scripts in which a member must find out whether it has voted
 //	resumes.go    the scripts in which operators replace a block, and change no value or handover
 //	upgrades.go   the script in which the members change their protocol
+//	slowdisks.go  the schedules in which syncs take seconds
 //	harm.go       what a fault does to a disk
 //	recovery.go   what operators do afterwards, and what must then follow
 //	check.go      what must hold at every moment
+//	early.go      what must hold of early shares
 //
 // lab/README.md tells how to run it, and what it leaves out.
 package sim
@@ -30,6 +33,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -98,10 +102,13 @@ type simulation struct {
 	machines []*machine
 	lineage  *spec.Chain // as far as any member knows it
 	// deciding is the committee of the first height that no honest member holds.
-	deciding  *spec.Committee
-	honest    []*machine // in that committee
-	colluders int        // likewise
-	guarded   bool       // members that start from now on have the guard against old disks
+	deciding     *spec.Committee
+	honest       []*machine // in that committee
+	colluders    int        // likewise
+	guarded      bool       // members that start from now on have the guard against old disks
+	slow         []*machine
+	disksAreFast atomic.Bool // even theirs
+	guests       []*guest
 	operators
 	organisers
 	network
@@ -134,6 +141,9 @@ func Run(t *testing.T, seed uint64, dir string, verbose bool) (result Result) {
 		for _, m := range s.machines {
 			s.stop(m)
 		}
+		for _, g := range s.guests {
+			s.stopGuest(g)
+		}
 		s.unlocked(func() { time.Sleep(time.Minute) }) // until the engines' last timers have fired
 		result = s.result
 		result.Counts["heights"], result.Counts["rounds"] = int(s.certified), len(s.rounds)
@@ -155,6 +165,9 @@ func (s *simulation) setUp() {
 	}
 	for _, m := range s.originals() {
 		s.addTwin(m)
+	}
+	if s.script == hosting {
+		s.addGuests()
 	}
 	s.followLineage()
 }
@@ -190,7 +203,12 @@ func (s *simulation) runScript() {
 		}
 	}()
 	s.startAll()
+	if s.slowDisks {
+		s.slowDown()
+	}
 	switch s.script {
+	case needsSlow:
+		s.needsSlowFaults()
 	case covered:
 		s.coveredFaults()
 	case wild:
@@ -237,9 +255,12 @@ func (s *simulation) runScript() {
 		s.upgradeFaults()
 	case guarding:
 		s.guardFaults()
+	case hosting:
+		s.guestFaults()
 	case sleeper:
 		s.sleeperFaults()
 	}
+	s.disksAreFast.Store(true)
 	s.endFaults()
 	s.awaitRecovery()
 	s.oweClaim()

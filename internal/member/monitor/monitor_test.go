@@ -34,6 +34,7 @@ var network = sync.OnceValue(func() *chaintest.Network {
 
 // An actor is how a member behaves.
 type actor struct {
+	syncMS                           uint32
 	dead, paused, mute, otherVersion bool
 	abstains, recordless, unready    bool
 	stale, missing                   uint64 // rounds by which its shares are behind; rounds of the past
@@ -89,7 +90,7 @@ func (s seat) condition() wire.Condition {
 	return wire.Condition{
 		Stance:    stance,
 		Certified: uint64(max(0, int(s.head().Sealed)+1-a.blocksBehind)), MissingRounds: a.missing,
-		Ready: !a.unready, HasRecord: !a.recordless, Votes: !a.abstains && !a.recordless,
+		Ready: !a.unready, HasRecord: !a.recordless, Votes: !a.abstains && !a.recordless, SyncMS: a.syncMS,
 	}
 }
 
@@ -198,7 +199,7 @@ func playOn(t *testing.T, c *spec.Chain, scene func(*stage)) {
 				Requests: func() []status.Request { return nil }, Lost: func() string { return "" },
 				KeepsKeys: func() bool { return false },
 				Protocol:  func(string) *status.Protocol { return &status.Protocol{InForce: 2, From: 2} },
-				HeldUp:    func() bool { return s.actor(i).heldUp },
+				HeldUp:    func() string { return map[bool]string{true: "It waits for a guest."}[s.actor(i).heldUp] },
 				Now:       func() time.Time { return time.Now().Add(s.actor(i).skew) },
 				Refused: func(member int) error {
 					return map[bool]error{true: errors.New("it speaks wire version 9")}[member < 7 && s.actor(member).otherVersion]

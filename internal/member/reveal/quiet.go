@@ -118,6 +118,14 @@ func (m *Machine) Active() bool { return m.active }
 // NoteReader tells that somebody waits for this member's next round, or has asked for its newest.
 func (m *Machine) NoteReader() { m.stayActive(uint64(readerTime/m.committee.Period()) + 2) }
 
+// NoteFarPeers tells how many peers are at other sites. If that is more than colluders could feign, an opener is
+// likely to be far too. A quiet member would then be a second long trip late, just when a mirror's chosen ones fail.
+func (m *Machine) NoteFarPeers(count int) {
+	if count > m.committee.Faults() {
+		m.stayActive(troubleRounds)
+	}
+}
+
 func (m *Machine) stayActive(rounds uint64) { m.activeUntil = max(m.activeUntil, m.next+rounds) }
 
 func (m *Machine) wantsSharesOf(member int) bool {
@@ -213,14 +221,18 @@ func (m *Machine) announce(now, wake time.Time) time.Time {
 	if !m.toAnnounce {
 		return wake
 	}
-	if missed := m.missedActive(); missed && within(now, m.openedAt, missedAfter) {
-		return earlier(wake, m.openedAt.Add(missedAfter))
+	from, known := m.quorumHeardAt(now)
+	if !known {
+		return earlier(wake, m.openedAt.Add(announceAfter))
+	}
+	if missed := m.missedActive(); missed && within(now, from, missedAfter) {
+		return earlier(wake, from.Add(missedAfter))
 	} else if p := m.lastOpened; missed && !p.hurried {
 		p.hurried = true
 		m.net.Send(&wire.Opened{Round: p.round, Opening: p.opening}, m.othersWhere(m.isQuiet)...)
 	}
-	if within(now, m.openedAt, announceAfter) {
-		return earlier(wake, m.openedAt.Add(announceAfter))
+	if within(now, from, announceAfter) {
+		return earlier(wake, from.Add(announceAfter))
 	}
 	m.toAnnounce = false
 	p, heard := m.lastOpened, make([]byte, (m.committee.Size()+7)/8)

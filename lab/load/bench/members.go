@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/ops/devnet"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // silentRounds is for how long members are silent before they restart.
@@ -22,7 +24,9 @@ const silentRounds = 5
 func (b *bench) silenceMembers(s *step) {
 	var victims []*devnet.Process
 	s.victims, s.struck = nil, silentRounds
-	s.aim = func(ctx context.Context) { victims = b.chosenFirst(ctx)[:max(0, spec.Faults(b.Members)-b.Down)] }
+	s.aim = func(ctx context.Context) {
+		victims = b.chosenFirst(ctx, b.up, min(time.Second, b.chain.Period()/3))[:max(0, spec.Faults(b.Members)-b.Down)]
+	}
 	s.strike = func(context.Context) error { return signal(victims, syscall.SIGSTOP) }
 	s.mend = func() error { return errors.Join(kill(victims), b.start(victims)) }
 }
@@ -42,21 +46,20 @@ func kill(processes []*devnet.Process) error {
 	return err
 }
 
-// chosenFirst returns the members, with those first that some mirror has chosen as its upstreams.
-func (b *bench) chosenFirst(ctx context.Context) []*devnet.Process {
-	ctx, cancel := context.WithTimeout(ctx, min(time.Second, b.chain.Period()/3))
+// chosenFirst returns some members, with those first that some mirror has chosen as its upstreams.
+func (b *bench) chosenFirst(ctx context.Context, members []*devnet.Process, within time.Duration) []*devnet.Process {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	var metrics strings.Builder
-	for _, p := range b.mirrors {
-		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, p.MetricsURL, nil) // the devnet made the URL
-		if response, err := http.DefaultClient.Do(request); err == nil {
-			io.Copy(&metrics, response.Body)
-			response.Body.Close()
-		}
+	pages := make([][]byte, len(b.net.Mirrors))
+	var asking sync.WaitGroup
+	for i, p := range b.net.Mirrors {
+		asking.Go(func() { pages[i] = metricsPage(ctx, p) })
 	}
+	asking.Wait()
+	metrics := string(slices.Concat(pages...))
 	var chosen, others []*devnet.Process
-	for _, p := range b.up {
-		if strings.Contains(metrics.String(), `tallyglass_upstream_chosen{upstream="`+p.ReservedURL()+`"}`) {
+	for _, p := range members {
+		if strings.Contains(metrics, `tallyglass_upstream_chosen{upstream="`+p.ReservedURL()+`"}`) {
 			chosen = append(chosen, p)
 		} else {
 			others = append(others, p)
@@ -64,4 +67,21 @@ func (b *bench) chosenFirst(ctx context.Context) []*devnet.Process {
 	}
 	fmt.Fprintf(b.Progress, "the mirrors have chosen %d members, which are struck first\n", len(chosen))
 	return slices.Concat(chosen, others)
+}
+
+// metricsPage returns nil for a server that is down. It asks until ctx ends, since a server takes few questions at once.
+func metricsPage(ctx context.Context, p *devnet.Process) []byte {
+	for {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, p.MetricsURL, nil) // the devnet made the URL
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return nil
+		}
+		page, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		if err == nil && response.StatusCode == http.StatusOK {
+			return page
+		}
+		delay.Sleep(ctx, 10*time.Millisecond)
+	}
 }
