@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"net/netip"
@@ -111,13 +110,9 @@ func (l *line) spoilUnheard() {
 // newTransport returns one that is used only to dial.
 func newTransport() *http.Transport {
 	return &http.Transport{
-		Proxy:       http.ProxyFromEnvironment,
-		DialContext: new(dial.Dialler).Dial,
-		TLSClientConfig: &tls.Config{
-			ClientSessionCache: sessions.NewCache(0),
-			// The default key exchange is dearer. It keeps secrets from quantum computers, but a beacon's answers are public.
-			CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521},
-		},
+		Proxy:                  http.ProxyFromEnvironment,
+		DialContext:            new(dial.Dialler).Dial,
+		TLSClientConfig:        sessions.NewConfig(0),
 		MaxResponseHeaderBytes: maxRound,
 		// A proxy may offer HTTP/2, where a request that times out leaves its dead
 		// connection in use. Pings find that out.

@@ -66,9 +66,7 @@ func (r *run) identityOf(i int) *identity {
 // newTLS returns the settings of one client, which exchanges keys and resumes sessions as the Go client does.
 // Answers prove themselves, so any certificate will do.
 func newTLS(servers int) *tls.Config {
-	return &tls.Config{
-		InsecureSkipVerify: true,
-		CurvePreferences:   []tls.CurveID{tls.CurveP256, tls.CurveP384},
-		ClientSessionCache: sessions.NewCache(servers),
-	}
+	config := sessions.NewConfig(servers)
+	config.InsecureSkipVerify = true
+	return config
 }

@@ -1,4 +1,4 @@
-// Package sessions keeps a client's TLS sessions through handshakes that are cut short.
+// Package sessions has a client's TLS settings, which keep its sessions through handshakes that are cut short.
 //
 // Package tls forgets a session after any handshake that fails, in case its ticket is to blame. But a mirror that
 // dies or sheds hellos cuts those of a whole crowd, which would then need full handshakes when the mirror is busiest.
@@ -19,9 +19,13 @@ type cache struct {
 	failures map[string]int // by server
 }
 
-// NewCache returns a cache for the sessions of so many servers, or of a default number if that is 0.
-func NewCache(servers int) tls.ClientSessionCache {
-	return &cache{ClientSessionCache: tls.NewLRUClientSessionCache(servers), failures: map[string]int{}}
+// NewConfig returns a client's settings, with room for the sessions of so many servers, or of a default number if that is 0.
+func NewConfig(servers int) *tls.Config {
+	return &tls.Config{
+		ClientSessionCache: &cache{ClientSessionCache: tls.NewLRUClientSessionCache(servers), failures: map[string]int{}},
+		// The default key exchange is dearer. It keeps secrets from quantum computers, but a beacon's answers are public.
+		CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521},
+	}
 }
 
 // Put is given no session after a failure.

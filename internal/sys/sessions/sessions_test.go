@@ -6,7 +6,7 @@ import (
 )
 
 func TestOnlyFailuresInARowEndASession(t *testing.T) {
-	c := NewCache(0)
+	c := NewConfig(0).ClientSessionCache
 	for _, failures := range []int{lives - 1, lives - 1, lives, 1} {
 		c.Put("a", new(tls.ClientSessionState))
 		for range failures {
