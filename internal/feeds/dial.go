@@ -35,8 +35,10 @@ const (
 	searchEvery  Millis = 3500
 
 	// After an outage, mirrors are joined in turn. The next waits up to so many times as long as the last dial had to, so
-	// a crowd goes as fast as its mirrors can sign. None is put off by more than rejoining.
-	yielding, rejoining Millis = 8, 60_000
+	// a crowd goes as fast as its mirrors can sign. Until it has joined them all, a few can starve it. So it begins
+	// after a respite that is shorter than leisure, and ends no later than slow dials could make a start end.
+	yielding, respite Millis = 12, 3500
+	rejoining                = leisure + steady - respite
 )
 
 // JoinTime is how long after its first feed a client has dialled all its mirrors, if handshakes take no time.
@@ -66,7 +68,7 @@ type redial struct {
 	hurryAt   Millis // when the pause ends for a client in a hurry,
 	pausedAt  Millis // and for another
 	joinAt    Millis // until then the mirror is left to the crowd's first handshakes
-	spared    bool   // it has not been dialled since the round that ended an outage
+	spared    bool   // it had no stream at the last round, and has not been dialled since
 }
 
 // putOffJoining is for a client that has no feed, as the rest of its crowd may not. Its mirrors are then not to blame
@@ -118,11 +120,15 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 			busy = steady
 		}
 	}
+	rest := leisure
+	if m.rejoins {
+		rest = respite
+	}
 	next, at = m.ranked[0], Never
 	rank := m.count(func(f *feed) bool { return f.hasSpoken() && f.holdsRank() }) // of a new stream at a full mirror
 	for _, f := range m.ranked {
 		if spoken && f.joinAt == Never {
-			f.joinAt = m.now + leisure + m.below(joining)
+			f.joinAt = m.now + rest + m.below(joining)
 		}
 		if f.stream == nil {
 			ready := max(f.pausedAt, f.joinAt+busy)
@@ -147,7 +153,7 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 // searchTime returns when a mirror is dialled if no round comes, given when the client's feeds will have failed to give
 // it. One that has been down since the round was due was no good mirror then, and the promise runs from its return.
 func (m *Machine) searchTime(f *feed, failsAt Millis, rank int) Millis {
-	if f.spared && !f.full { // it would have had a stream, so it waits neither for patience nor for a hello taken back
+	if f.spared && !f.full { // it had no part in the loss of the others, so there is no reason for patience
 		return m.starvedAt
 	}
 	at, triedAt := min(failsAt, m.starvedAt+patience), max(f.dialledAt, f.downAt)
@@ -188,10 +194,9 @@ func (m *Machine) endOutage() {
 	m.awaited = 0
 	for _, f := range m.ranked {
 		if withdraws && f.stream != nil && f.stream.isDialling() && f.joinAt > m.now {
-			f.stream = nil
+			f.stream, f.spared = nil, true
 			m.do(Action{Kind: Close, Mirror: f.mirror, Surplus: true})
 		}
-		f.spared = f.stream == nil
 	}
 }
 
@@ -207,7 +212,7 @@ func (m *Machine) noteHandshake(f *feed) {
 	}
 	wait := min(1+yielding*(took-f.quickest), joining)
 	if m.count((*feed).hasSpoken) == 0 { // the second feed comes no later than at a start
-		m.rejoinAt = m.now + leisure + m.below(wait)
+		m.rejoinAt = m.now + respite + m.below(wait)
 	} else {
 		m.rejoinAt = m.now + m.about(wait)
 	}

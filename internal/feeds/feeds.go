@@ -175,6 +175,9 @@ func (m *Machine) advance(round uint64) {
 		m.newest, m.newestAt = round, m.now
 		m.dueAt = min(m.dueAt, m.now-skipped) + skipped + m.config.Period + m.config.Period/2000 + 1
 		m.starvedAt = max(m.dueAt, m.now) + grace + m.below(spread)
+		for _, f := range m.ranked {
+			f.spared = f.stream == nil && !f.relied
+		}
 	}
 }
 

@@ -186,3 +186,20 @@ func TestStreamsThatAreCutWhileTheyOweARoundPutTheSearchOff(t *testing.T) {
 		}
 	}
 }
+
+// Mirror 0 comes back during a long pause. Mirror 1 then dies, and 2 falls silent, so that a hurry could wait for it.
+func TestAMirrorThatWasLostEarlierIsSearchedWithoutPatience(t *testing.T) {
+	silent := func(*bench, *feed) EventKind { return "" }
+	for seed := range uint32(50) {
+		b := newBench(3, seed)
+		b.play(59_990, func(f *feed) conduct { return []conduct{dead, signingIn(0), dead}[f.mirror] })
+		b.play(60_450, func(f *feed) conduct { return []conduct{dead, silent, dead}[f.mirror] })
+		if b.feeds[0].dialledAt >= 58_000 {
+			continue
+		}
+		b.play(60_700, func(f *feed) conduct { return []conduct{signingIn(0), dead, silent}[f.mirror] })
+		if b.newest != 30 {
+			t.Errorf("seed %d: it lacks the round", seed)
+		}
+	}
+}

@@ -33,8 +33,9 @@ const MOST_FULL_PAUSE = 300_000;
 const PATIENCE = 1500;
 const FULL_PATIENCE = 2100;
 const SEARCH_EVERY = 3500;
-const YIELDING = 8;
-const REJOINING = 60_000;
+const YIELDING = 12;
+const RESPITE = 3500;
+const REJOINING = LEISURE + STEADY - RESPITE;
 
 export interface Config {
   /** How many there are. They are numbered from 0. */
@@ -194,6 +195,7 @@ export class Machine {
     [this.#newest, this.#newestAt] = [round, this.#now];
     this.#dueAt = Math.min(this.#dueAt, this.#now - skipped) + skipped + period + divide(period, 2000) + 1;
     this.#starvedAt = Math.max(this.#dueAt, this.#now) + GRACE + this.#below(SPREAD);
+    for (const f of this.#ranked) f.spared = !f.stream;
   }
 
   #silenceLimit(f: Feed): number {
@@ -264,7 +266,7 @@ export class Machine {
     const rank = this.#count((f) => hasSpoken(f) && holdsRank(f));
     let [next, at] = [this.#ranked[0], NEVER];
     for (const f of this.#ranked) {
-      if (spoken && f.joinAt === NEVER) f.joinAt = this.#now + LEISURE + this.#below(JOINING);
+      if (spoken && f.joinAt === NEVER) f.joinAt = this.#now + (this.#rejoins ? RESPITE : LEISURE) + this.#below(JOINING);
       if (!f.stream) {
         let ready = Math.max(f.pausedAt, f.joinAt + busy);
         if (this.#rejoins) ready = Math.max(ready, Math.min(this.#rejoinAt, f.joinAt + REJOINING));
@@ -304,10 +306,9 @@ export class Machine {
     this.#awaited = 0;
     for (const f of this.#ranked) {
       if (withdraws && f.stream && isDialling(f.stream) && f.joinAt > this.#now) {
-        f.stream = undefined;
+        [f.stream, f.spared] = [undefined, true];
         this.#actions.push({ kind: "close", mirror: f.mirror, failed: false, surplus: true });
       }
-      f.spared = !f.stream;
     }
   }
 
@@ -319,7 +320,7 @@ export class Machine {
     f.quickest = Math.min(f.quickest, took);
     if (!this.#rejoins) return;
     const wait = Math.min(1 + YIELDING * (took - f.quickest), JOINING);
-    this.#rejoinAt = this.#now + (this.#ranked.some(hasSpoken) ? this.#about(wait) : LEISURE + this.#below(wait));
+    this.#rejoinAt = this.#now + (this.#ranked.some(hasSpoken) ? this.#about(wait) : RESPITE + this.#below(wait));
   }
 
   #drop(f: Feed): void {
