@@ -656,6 +656,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [LR3](bugs/LR3-nonsense-hides-a-late-share.md) | A member could hide its late shares by sending nonsense first | fixed | a tester |
 | [LR4](bugs/LR4-long-backlog-loses-its-line.md) | A long backlog was undercounted, and could lose the line that named its cause | fixed | a tester |
 | [KB21](bugs/KB21-briefs-load-loses-reads.md) | The brief's own load loses reads and deliveries | fixed in part | a tester |
+| [RJ1](bugs/RJ1-one-good-mirror-after-a-crash.md) | Just after a crash, a crowd's search overwhelms its one good mirror | open | a tester |
 | [KB23](bugs/KB23-flood-fills-every-block.md) | A stranger can fill every block | open | a review |
 | [KB24](bugs/KB24-stranger-spends-the-rate.md) | Strangers can spend a server's rate and places | open | a review |
 | [KB14](bugs/KB14-two-tips-after-a-resume.md) | After a resume, colluders can split the members between two tips | open | a review |
