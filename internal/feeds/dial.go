@@ -153,7 +153,7 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 // searchTime returns when a mirror is dialled if no round comes, given when the client's feeds will have failed to give
 // it. One that has been down since the round was due was no good mirror then, and the promise runs from its return.
 func (m *Machine) searchTime(f *feed, failsAt Millis, rank int) Millis {
-	if f.spared && !f.full { // it had no part in the loss of the others, so there is no reason for patience
+	if f.spared && !f.full && f.pause <= mostPause { // it had no part in the loss of the others, so it needs no patience
 		return m.starvedAt
 	}
 	at, triedAt := min(failsAt, m.starvedAt+patience), max(f.dialledAt, f.downAt)

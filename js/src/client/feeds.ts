@@ -282,7 +282,7 @@ export class Machine {
   }
 
   #searchTime(f: Feed, failsAt: number, rank: number): number {
-    if (f.spared && !f.full) return this.#starvedAt;
+    if (f.spared && !f.full && f.pause <= MOST_PAUSE) return this.#starvedAt;
     let at = Math.min(failsAt, this.#starvedAt + PATIENCE);
     if (rank >= KEPT && f.pause > MOST_PAUSE) at = Math.min(Math.max(at, f.dialledAt + MOST_PAUSE), at + FULL_PATIENCE);
     const triedAt = Math.max(f.dialledAt, f.downAt);
