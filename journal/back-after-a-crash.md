@@ -17,7 +17,7 @@ A mirror checks its genesis once. A client's first round takes back its other he
 | without the last two | 6.0 | 0.80 | 136,000; 57,000 | 63% |
 | no hello taken back | **13.5** | 3.44 | 240,000; 80,000 | 100% |
 | all rejoin within 13.5 s, as before | 5.3 | 1.08 | 153,000; 67,000 | 100% |
-| the wait between rejoins is 8 times a dial's, as shipped, and not 32 | 5.4 | 0.45 | 128,000; 53,000 | 100% |
+| the wait between rejoins is 8 times a dial's, and not 32 | 5.4 | 0.45 | 128,000; 53,000 | 100% |
 
 Half of the mirrors were on time in 0.9 to 1.0 s. **Taking hellos back is most of the gain.** Rejoining in turn showed none here, since reads had five seconds of backlog before it began.
 
@@ -36,7 +36,7 @@ Half of the mirrors were on time in 0.9 to 1.0 s. **Taking hellos back is most o
 **Few handshakes resumed because package tls forgets a session after any failed handshake,** and so after each hello that is shed or taken back. A session now outlasts three failures in a row.
 The load's readers still resume few, since they meet most mirrors for the first time.
 
-## With all changes
+## With the first version's changes
 **The aim is missed.** These are three runs, one after another, with no run of the old code between them. No answer was wrong.
 
 | the load's readers | the host took | every waiter on time, s | reads lost, millions | waiters' hellos given up | dials of a search with no feed |
@@ -49,19 +49,37 @@ The genesis and the last changes to the search were not measured one by one.
 
 When all 40,000 started at once (`--together`, one run, with only the first changes), 33,000 had a round within 5 s, and 1.08 million reads were lost. That aim is missed too.
 
-`TestWatchHasNoGaps` had a round up to 1.35 s late in 3 runs of 1,600, and with the old rules in none of 762. Both traces show a hurry behind a silent mirror, as the old rules allow too. A rise is not ruled out.
-
 ## The promises
 - **A client with one feed must not be its mirror's prisoner.** Hostile mirrors could cut their streams just as a round fell overdue, and have the search put off by 1.5 s. So a mirror that waits for its turn is searched as soon as a round is overdue.
 - **A liar could end one outage after another,** by cutting its stream after each round, and have the good mirror's hello taken back each time. So that happens once in 16 s.
-- **Rejoining over a fixed minute would leave every client exposed for that long.** So the wait follows how long dials wait, and a client of idle mirrors is back as soon as before. Hostile mirrors that sign slowly can still draw it out to a minute. A client then needs a search, and has 2.4 s for its dial.
-- **A whole crowd's search can overwhelm the one good mirror, before this change and after.** In `lab/storm`, all eight crashed for a second, and seven then held rounds back. The table has the longest lag, in s. P30 allows 3.
+- **Rejoining over a fixed minute would leave every client exposed for that long.** So the wait follows how long dials wait, and a client of idle mirrors is back as soon as before. Hostile mirrors that sign slowly could still draw it out to a minute. Now it ends within 23.5 s, which slow dials could bring about before too.
+- **A whole crowd's search can overwhelm the one good mirror, before this change and after** ([RJ1](bugs/RJ1-one-good-mirror-after-a-crash.md)). In `lab/storm`, all eight crashed for a second, and seven then held rounds back. The table has the longest lag, in s. P30 allows 3.
 
   | the seven turn after, s | 5.5 | 7.5 | 9.5 | 11.5 | 13.5 | 15.5 |
   | --- | --- | --- | --- | --- | --- | --- |
   | before | 5.8 | 4.8 | 2.7 | 1.7 | 0.8 | 0.4 |
   | waiting 32 times as long as a dial | 6.0 | 5.4 | 4.6 | 2.5 | 1.0 | 0.7 |
-  | **8 times, as shipped** | 6.0 | 5.2 | 3.1 | 1.9 | 0.8 | 0.4 |
+  | 8 times | 6.0 | 5.2 | 3.1 | 1.9 | 0.8 | 0.4 |
+
+  That was weaker than before, so rejoining now begins 3.5 s after the first feed, and not 5. These cells have seeds 1 to 3. The crash alone costs 1.7 to 1.9 s, which the first table left out.
+
+  | the seven turn after, s | 3.5 | 5.5 | 7.5 | 9.5 |
+  | --- | --- | --- | --- | --- |
+  | before | 5.9; 5.8; 5.8 | 5.8; 5.8; 5.7 | 4.8; 4.9; 4.8 | 2.7; 2.9; 2.7 |
+  | 8 times, after 5 s | 6.1; 5.9; 5.8 | 6.0; 5.9; 5.7 | 5.2; 5.0; 4.8 | 3.1; 3.0; 2.7 |
+  | 8 times, after 4 s | 6.1; 5.9; 5.8 | 5.6; 5.4; 5.4 | 4.7; 4.5; 4.4 | 2.6; 2.5; 2.3 |
+  | **12 times, after 3.5 s, as shipped** | 6.1; 5.9; 5.8 | 5.4; 5.3; 5.2 | 4.5; 4.4; 4.1 | 2.5; 2.3; 2.1 |
+
+  So the promise holds sooner than before. In the first seconds, where it is broken either way, the wait is up to 0.2 s longer. The row with 4 s let busy mirrors be joined faster than `TestMirrorsAreRejoinedAsFastAsTheySign` allows.
+
+## An independent test
+- **`TestWatchHasNoGaps` had a round 1.0 to 1.35 s late,** in 3 runs of 1,600, and with the old rules in none of 762. With its pairings cached, we got 3 more in 562, all alike.
+  The good mirror had been lost 8 s earlier, and was in a long pause. The last feed then failed just before the round was overdue, so patience put the search off, and the hurry met a silent mirror first.
+  Patience is for mirrors that were lost together. Now one that had no stream at the last round gets none, outage or not, and none of 2,969 runs failed. A mirror that has been full keeps it, or two crowded scenarios cost too many handshakes.
+  The old rules have the same hole. They probably met it less often because they found the good mirror sooner, and a stream that has lasted 10 s earns a short pause (argued).
+- **The load** takes a hello back only when the shipped rules say so, and keeps sessions with the Go client's own code. It still offered P-256 after that client had gone over to X25519, which is dearer. Both now take their settings from `sessions.NewConfig`.
+  A real client keeps a surplus hello that a hearing waits for, and the load holds no hearings, so there it is lighter. Its readers, which hang up after 250 ms, are heavier.
+- **A restart's genesis** is refused after any changed digit, and if it is another chain's. Its keys' proofs are not checked again, even if someone put the file there by hand, but `--chain` pins them.
 
 ## What failed
 - **Taking hellos back at a first start.** Distant clients had paid for them already, and `far-crowd-starts` cost 8.7 handshakes where 8.5 are allowed. A real client's first hearing needs them all anyway.

@@ -266,7 +266,8 @@ export class Machine {
     const rank = this.#count((f) => hasSpoken(f) && holdsRank(f));
     let [next, at] = [this.#ranked[0], NEVER];
     for (const f of this.#ranked) {
-      if (spoken && f.joinAt === NEVER) f.joinAt = this.#now + (this.#rejoins ? RESPITE : LEISURE) + this.#below(JOINING);
+      if (spoken && f.joinAt === NEVER)
+        f.joinAt = this.#now + (this.#rejoins ? RESPITE : LEISURE) + this.#below(JOINING);
       if (!f.stream) {
         let ready = Math.max(f.pausedAt, f.joinAt + busy);
         if (this.#rejoins) ready = Math.max(ready, Math.min(this.#rejoinAt, f.joinAt + REJOINING));
