@@ -81,6 +81,27 @@ When all 40,000 started at once (`--together`, one run, with only the first chan
   A real client keeps a surplus hello that a hearing waits for, and the load holds no hearings, so there it is lighter. Its readers, which hang up after 250 ms, are heavier.
 - **A restart's genesis** is refused after any changed digit, and if it is another chain's. Its keys' proofs are not checked again, even if someone put the file there by hand, but `--chain` pins them.
 
+## Against the old code, in turn
+**Clients are back in about half the time, but both aims are missed.** `experiments/returns/run.py bin` ran 001d6146 and the new code alternately on 32 cores. No answer was wrong, and no delivery was missed.
+The new code also has all other changes of that day, among them X25519 and [first copies first](first-copies-first.md).
+
+| run | the host took | half of the mirrors on time, s | every waiter on time, s | the slowest real client's lag, s | reads lost, millions |
+| --- | --- | --- | --- | --- | --- |
+| old | 10.0% | 4.0 | 21.3 | 24.5 | 5.7 |
+| new | 7.6% | 1.6 | **8.9** | 7.6 | 3.4 |
+| old | 2.2% | 2.3 | 11.5 | 12.7 | 4.6 |
+| new | 1.9% | 1.0 | **3.8** | 5.2 | 1.1 |
+| old | 1.0% | 2.3 | 11.7 | 12.4 | 3.9 |
+| new | 1.9% | 0.9 | **5.8** | 5.0 | 1.7 |
+
+From half of the mirrors until every waiter took 7.3, 2.7 and 4.9 s, so the run on a busy host is still beyond the 5 s of P32.
+
+**Reads are lost after the waiters are back.** In the two quiet runs, the first round to lose over 1% of its reads was due 10 and 8 s after the crash, and every later one did too. Clients then make their other 280,000 handshakes, and the backlog of reads never shrinks.
+Spreading those over a minute lost 0.9 million, in one run of other code, but left a crowd open to [RJ1](bugs/RJ1-one-good-mirror-after-a-crash.md) for that long. We chose the promise. Losing none probably needs spare cores, or a way back without handshakes (argued).
+
+Two changes to a mirror's queue of hellos compile, but **were never run.** In `experiments/returns`, `patient.patch` sheds a hello after 4 to 4.8 s, since the last of a crowd are now shed at about their turn (calculated).
+`newest.patch` gives every other turn to the newest network, which would let in readers that wait only 250 ms. It would also serve a search's surplus hellos before they are taken back.
+
 ## What failed
 - **Taking hellos back at a first start.** Distant clients had paid for them already, and `far-crowd-starts` cost 8.7 handshakes where 8.5 are allowed. A real client's first hearing needs them all anyway.
 - **Giving a stream its round trip from its head** did nothing by itself, since the client's patience had run out before.
