@@ -94,7 +94,7 @@ The new code also has all other changes of that day, among them X25519 and [firs
 | old | 1.0% | 2.3 | 11.7 | 12.4 | 3.9 |
 | new | 1.9% | 0.9 | **5.8** | 5.0 | 1.7 |
 
-From half of the mirrors until every waiter took 7.3, 2.7 and 4.9 s, so the run on a busy host is still beyond the 5 s of P32.
+From half of the mirrors until every waiter took 7.3, 2.7 and 4.9 s, so the run on a busy host is still beyond the 5 s of P32. In the five healthy rounds of the quiet runs, the slowest waiter took 96 to 253 ms against 170 to 329, but read p99 was 311 to 2,490 ms against 426 to 811 (leaving out one round whose reads met the crash).
 
 **Reads are lost after the waiters are back.** In the two quiet runs, the first round to lose over 1% of its reads was due 10 and 8 s after the crash, and every later one did too. Clients then make their other 280,000 handshakes, and the backlog of reads never shrinks.
 Spreading those over a minute lost 0.9 million, in one run of other code, but left a crowd open to [RJ1](bugs/RJ1-one-good-mirror-after-a-crash.md) for that long. We chose the promise. Losing none probably needs spare cores, or a way back without handshakes (argued).

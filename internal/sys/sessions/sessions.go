@@ -19,7 +19,7 @@ type cache struct {
 	failures map[string]int // by server
 }
 
-// NewConfig returns a client's settings, with room for the sessions of so many servers, or of a default number if that is 0.
+// NewConfig returns a client's settings. They keep the sessions of so many servers, or a default number if that is 0.
 func NewConfig(servers int) *tls.Config {
 	return &tls.Config{
 		ClientSessionCache: &cache{ClientSessionCache: tls.NewLRUClientSessionCache(servers), failures: map[string]int{}},
