@@ -646,6 +646,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KB9](bugs/KB9-three-hundred-starve.md) | Three hundred members under attack opened no round on 32 cores | open | the benchmark |
 | [KB10](bugs/KB10-crowded-cores-at-120.md) | On crowded cores, 120 members put rounds over 5 s apart | open | the fault scenarios |
 | [KB11](bugs/KB11-flood-slows-heights.md) | Under a flood, a height can take longer than its block lasts | open | the fault scenarios |
+| [SD1](bugs/SD1-colluders-beside-a-slow-disk.md) | Beside a slow disk, colluders can outlast the sealed rounds | open | a developer |
 | [KB16](bugs/KB16-whole-blocks-in-a-large-committee.md) | Colluders can keep whole blocks out of a large committee | open | a review |
 | [KB18](bugs/KB18-members-stay-without-records.md) | Beyond f faults, members can stay without signing records | open | a review |
 | [KB19](bugs/KB19-chain-for-draws-is-late.md) | Faulty members make the rounds of a chain for draws late | open | the benchmark of draws |
@@ -738,7 +739,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [WP3](bugs/WP3-emptied-mirrors-in-a-rolling-restart.md) | Mirrors that are emptied during a rolling restart halt the beacon | fixed | a tester |
 | [WA2](bugs/WA2-power-cut-before-any-block-is-followed.md) | A power cut just after a chain's second block halts it | fixed | a tester |
 | [WC2](bugs/WC2-steady-line-wobbles.md) | A pool of readers that rest had reads failed in waves | fixed in part | a tester |
-| [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | Members that list only relays halt after a restart | fixed | a tester |
+| [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | Members that list only relays halt after a restart | fixed in part | a tester |
 | [WD1](bugs/WD1-scenario-fails-on-a-slow-machine.md) | `draws-crashes` failed now and then | fixed in part | CI |
 | [WC1](bugs/WC1-slow-reader-loses-a-batch.md) | A slow reader of `ticket batch` lost every ticket | fixed | a tester |
 | [WO1](bugs/WO1-stale-word-counts-as-an-answer.md) | One stale word made an emptied mirror count as having answered | fixed | a tester |
