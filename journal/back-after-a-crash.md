@@ -75,10 +75,11 @@ When all 40,000 started at once (`--together`, one run, with only the first chan
 ## An independent test
 - **`TestWatchHasNoGaps` had a round 1.0 to 1.35 s late,** in 3 runs of 1,600, and with the old rules in none of 762. With its pairings cached, we got 3 more in 562, all alike.
   The good mirror had been lost 8 s earlier, and was in a long pause. The last feed then failed just before the round was overdue, so patience put the search off, and the hurry met a silent mirror first.
-  Patience is for mirrors that were lost together. Now one that had no stream at the last round gets none, outage or not, and none of 2,969 runs failed. A mirror that has been full keeps it, or two crowded scenarios cost too many handshakes.
+  Patience is for mirrors that were lost together. Now one that had no stream at the last round gets none, outage or not, and none of 2,969 runs failed, nor of 1,172 with the final code. A mirror that has been full keeps it, or two crowded scenarios cost too many handshakes.
   The old rules have the same hole. They probably met it less often because they found the good mirror sooner, and a stream that has lasted 10 s earns a short pause (argued).
 - **The load** takes a hello back only when the shipped rules say so, and keeps sessions with the Go client's own code. It still offered P-256 after that client had gone over to X25519, which is dearer. Both now take their settings from `sessions.NewConfig`.
   A real client keeps a surplus hello that a hearing waits for, and the load holds no hearings, so there it is lighter. Its readers, which hang up after 250 ms, are heavier.
+- **Real clients** missed no round and got no wrong one when eight mirrors crashed on four cores. The longest lag was 4.3 s for 64 in Go, in two crashes beside 3,000 waiters, and 2.8 s for 8 in Node, in one beside 1,500.
 - **A restart's genesis** is refused after any changed digit, and if it is another chain's. Its keys' proofs are not checked again, even if someone put the file there by hand, but `--chain` pins them.
 
 ## Against the old code, in turn
