@@ -60,7 +60,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Where the time goes](where-the-time-goes.md): the servers' own notes, and the table of the brief's load
 - [First copies first](first-copies-first.md): who gets full cores, and the table after that change
 - [Probing one machine](probing-one-machine.md): what sets the lag, and the return after a crash
-- [Coming back after a crash](coming-back.md): surplus hellos, lost sessions, and rejoining in turn
+- [Coming back after a crash](back-after-a-crash.md): surplus hellos, lost sessions, and rejoining in turn
 - [Lag in five regions](five-regions.md): distance, and what five changes gained
 - [The head start on real machines](opening-at-the-speed-of-light.md): what it gains in five regions, and why far members stay active
 
@@ -658,6 +658,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [LR3](bugs/LR3-nonsense-hides-a-late-share.md) | A member could hide its late shares by sending nonsense first | fixed | a tester |
 | [LR4](bugs/LR4-long-backlog-loses-its-line.md) | A long backlog was undercounted, and could lose the line that named its cause | fixed | a tester |
 | [KB21](bugs/KB21-briefs-load-loses-reads.md) | The brief's own load loses reads and deliveries | fixed in part | a tester |
+| [RJ1](bugs/RJ1-one-good-mirror-after-a-crash.md) | Just after a crash, a crowd's search overwhelms its one good mirror | open | a tester |
 | [KB23](bugs/KB23-flood-fills-every-block.md) | A stranger can fill every block | open | a review |
 | [KB24](bugs/KB24-stranger-spends-the-rate.md) | Strangers can spend a server's rate and places | open | a review |
 | [KB14](bugs/KB14-two-tips-after-a-resume.md) | After a resume, colluders can split the members between two tips | open | a review |
