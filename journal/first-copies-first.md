@@ -124,3 +124,21 @@ The same for the load made a copy 15% cheaper and a read 5%, in one pair of prof
   Before, it took 301, 214 and 280, and 209 in health. The slowest real client took 233, and 149 before. Those are single runs, in which the host took 11% and 3.5%. Faults were not played at full size.
 - Floods cost no more. Under `floods.sh` with pipelined requests, and with readers that do not read, lag p99 was 48 and 45, against 48 and 47 before. A newcomer's first answer took 46 and 33, against 35 and 44.
 - A busy program on the same cores now gets more of them from reads, for at most 165 ms and a step after each round. That is only argued.
+
+## With the other changes, on a busy host
+
+The head start, the new dialler and the rules for a crash were then merged in, and the same command ran on both codes in turn, each with its own load generator.
+The host was short of cores throughout. **Every run of either code failed, by lost reads.** No answer was wrong, and no delivery was missed.
+
+| in the order of the runs | core-seconds waited for the host, of about 4,200 | lag p50; p99 | the median round's p99 | reads lost, millions |
+| --- | --- | --- | --- | --- |
+| 001d6146 | 403 | 108; 397 | 295 | 1.23 |
+| merged | 182 | 70; **279** | 166 | 0.25 |
+| 001d6146 | 254 | 95; 315 | 287 | 0.66 |
+| merged | 749 | 148; **475** | 385 | 8.49 |
+| 001d6146 | 178 | 88; 287 | 254 | 0.06 |
+| merged | 346 | 86; **258** | 201 | 1.09 |
+
+Where the host took about as much, the median round's lag is a third lower. The whole run's p99 gains less, and no fewer reads are lost.
+The worst round was the 26th in five runs of six, in both codes. So something in the schedule causes it, probably the block's vote, and that is the next thing to trace.
+The merged code has not had this load on a quiet host.

@@ -28,3 +28,6 @@ In that hour the host took nearly two fifths of the cores' busy time, and the sc
 The plan was begun while the stage `js` ran, so that stage now runs before the scenarios. The late start is KB10, and stays: more time before round 1 would hide it, and not mend it.
 
 **Cost.** CI takes about 10 minutes longer, by estimate.
+
+**Seen again** when all scenarios ran on 28 cores, of which the host took 23%. Only `draws` failed: two plans of 38 were confirmed late, and a height took 16 s. No value was wrong.
+That was the first such run with the guest lists, the head start and the rules for slow disks. The scenario had passed with them on a quiet machine. That the host caused it is inferred.
