@@ -41,7 +41,7 @@ servers+=($!)
 timeout 120 sh -c 'until grep -q "^round 1 " devnet.log; do sleep 0.2; done' || { cat devnet.log && exit 1; }
 chain=$(awk '$1 == "chain" { print $2; exit }' devnet.log)
 url=$(grep -o -m 1 'http://[0-9.:]*' devnet.log)
-calls=127.0.0.1:$((10200 + $$ % 100)) # which neither a devnet nor another test takes
+calls=127.0.0.1:$((10000 + $$ % 100)) # just below the ports that devnets take
 2/bin/tallyglass relay --chain "$chain" --url "$url" --http 127.0.0.1:0 --calls "$calls" 2>relay.log &
 servers+=($!)
 curl -fs --retry 30 --retry-all-errors --retry-delay 1 "http://$calls/next" -d '{}' || { cat relay.log && exit 1; }

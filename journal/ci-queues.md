@@ -147,3 +147,7 @@ Leaving the arithmetic uninstrumented would save most, but would hide races on s
 
 Three conditions changed and stay so. Go's limits on a test program's time now hold for each job; they catch hangs, and no promise rests on them.
 Race jobs without a fake clock have all threads, which lets more races show. And CI no longer runs the literal `go test ./...`, so it does not show that each package fits Go's ten minutes in one process.
+
+## A port that was not free
+
+One run failed in `outside` alone, since its relay could not listen. The script chose a port from 10200 up, and said that no devnet takes those. But devnets begin at 10100, and one had it. The relay's port now lies below that.
