@@ -82,3 +82,9 @@ nanosecond (measured). Each of the four failures that were run again failed agai
 ## Cost
 A schedule has seven heights on average, and takes 0.9 to 1.2 s of CPU time on a machine whose cores are all busy (measured). The aim was half of that. Most of it is the curve arithmetic of
 dealing, checking and opening. A cache of its results would need a switch in the product, and false arithmetic would leave out the checks that colluders have to pass, so we pay it.
+
+## A forger that sent a true block
+
+Seed 1129 of `TestSchedules` began to fail with `bad-claim` once the head start and the rules for slow disks had shifted its timing. The fault was the simulated colluder's.
+Its blocks are forged on their way out, so the simulation must hide the true one from anybody who asks for it whole. It learned that block only when enough of its pieces had left.
+A twin that had just started was asked before then, and answered with the true block, which an honest member rightly vouched for. The block is now also known by the piece that its maker relays first. The check and the seeds are unchanged.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -66,13 +67,22 @@ func (n colludingNetwork) attackPieces(message wire.Message, to []int, inPieces 
 
 // hidesOriginal reports whether a message would give somebody who asks for a forger's block the one before the forgery.
 func (n colludingNetwork) hidesOriginal(message wire.Message) (hidden bool) {
+	n.s.mu.Lock()
+	defer n.s.mu.Unlock()
 	switch m := message.(type) {
 	case *wire.Candidate:
 		if n.s.forges(n.p.machine, m.Height) {
 			n.made.Store(string(m.Block), true)
 		}
+	case *wire.RelayedPiece: // a maker relays its own piece before the others have left, and can be asked meanwhile
+		if n.s.forges(n.p.machine, m.Height) && int(m.Piece.Sender) == n.p.numberAt(m.Height) {
+			n.made.Store(fmt.Sprint(m.Piece), true)
+		}
 	case *wire.Block:
 		_, hidden = n.made.Load(string(m.Block))
+		if self := n.p.numberAt(m.Height); !hidden && n.s.forges(n.p.machine, m.Height) && self >= 0 {
+			_, hidden = n.made.Load(fmt.Sprint(spread.Cut(m.Block, n.p.chain.CommitteeOfHeight(m.Height).Size(), self)[self]))
+		}
 	}
 	return hidden
 }
