@@ -60,9 +60,16 @@ readme_command() {
 # Every Go test of both modules, and then their short form under the race detector.
 jobs_test() { test_jobs plain_tests; }
 
+jobs_race() { race_jobs | grep -vP "$laboratory"; }
+
+jobs_labrace() { race_jobs | grep -P "$laboratory"; }
+
+# The simulation runs the product's members, so it goes with the product.
+laboratory=' race_tests (experiments|lab/(?!sim ))'
+
 # The tests of the program and of the load have instrumented chains that must keep to the real clock, so no other test joins them.
 # The simulation's jobs are the longest, so they do not yield.
-jobs_race() {
+race_jobs() {
 	test_jobs race_tests -race |
 		sed -E -e '\, (cmd/tallyglass|lab/fake/stub|lab/load|lab/load/leases) ,s/^timed/live/' -e '\, lab/sim ,s/^untimed/timed/'
 }
@@ -136,9 +143,7 @@ stage_model() {
 }
 
 # Whole members on a fake clock: a hundred seeded schedules for each core, fifteen with handovers, five with old disks, five with intents, three with resumes and one with the guard.
-# Then the same search on a product with each of some known flaws put in, all of which it must find.
 jobs_sim() {
-	local flaw
 	schedules TestSchedules $((100 * cores))
 	schedules TestHandovers $((15 * cores + 20))
 	schedules TestOldDisks $((5 * cores + 20))
@@ -148,6 +153,11 @@ jobs_sim() {
 	schedules TestThieves $((cores / 2 + 2))
 	schedules TestGuard $((cores + 8))
 	schedules TestGuests $((cores / 2))
+}
+
+# The same search on a product with each of some known flaws put in, all of which it must find.
+jobs_flaws() {
+	local flaw
 	for flaw in lab/sim/testdata/*.txtar; do
 		echo "untimed 700 simulate 60m ^TestFlawsAreFound\$/^$(basename "$flaw" .txtar)\$ 1-5000 -flaws"
 	done | sed -E -e '/\^thieves-/ s/^untimed/timed/' \
@@ -218,12 +228,8 @@ stage_sample() {
 		fast-clocks bad-shares split-brain worst-order patient-maker everything held-openings
 }
 
-# Every scenario, and some again in other settings, from one queue. A small machine plays only the sample.
+# Every scenario, and some again in other settings, from one queue.
 stage_faults() {
-	if [ "$cores" -lt 8 ]; then
-		stage_sample
-		return
-	fi
 	prepare_faults
 	# Like 120, nine is 3f + 3, so that three rebuilt members complete the second quorum.
 	chaos --cores $((cores * 13 / 16)) all \

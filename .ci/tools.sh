@@ -56,6 +56,8 @@ tools_test() {
 
 tools_race() { tools_test; }
 
+tools_labrace() { tools_test; }
+
 # Scenarios that mount a disk skip themselves without root.
 tools_faults() {
 	[ "$(id -u)" -ne 0 ] || need mkfs.ext4 e2fsprogs

@@ -1,0 +1,19 @@
+# CI on eight cores
+
+[The queues](ci-queues.md) were made for 32 cores, where the whole takes 39 minutes and 59,000 core-seconds. The machine that decides what lands now has 8 cores and 90 minutes, which is 43,200 core-seconds with no gap.
+
+We started the script there as it was, and stopped it after 11 minutes. It had compiled, and passed five jobs of 468. Two of the program's jobs under the race detector took 362 and 418 s side by side, and filled the machine.
+By calculation it needed over two hours: the queues ran in turn, the timed one two jobs at a time, and then all scenarios on 6 cores for 45 minutes.
+
+| option | minutes on 8 cores, calculated | verdict |
+| --- | --- | --- |
+| As it was | over 130 | It cannot land. |
+| Overlap the queues, as on 32 cores | about 115 | The work itself is too much. |
+| Also play the sample in place of all scenarios | about 75 | A host that takes a sixth of the cores would end it. |
+| **Also leave out what checks the laboratory itself:** planted flaws, the large model, and the race detector on the laboratory's own code | about 60 | Chosen. |
+| Fewer seeds, shorter scenarios, or arithmetic hidden from the race detector | less | Each would ease a test. |
+
+No test, limit, load or seed changed. `.ci/run wide` plays what is left out, on 32 cores, with the seeds and fuzzing time of that size. On 32 cores `.ci/run` still plays everything.
+**The small run is a weaker gate all the same:** a change that breaks one of the other scenarios can land, unless somebody plays `wide`.
+
+We tried the sample beside the other stages and much other work. Seven of its 16 scenarios failed, each because its first round came late; the load average was 70. So on a small machine the sample runs beside nothing but idle schedules.
