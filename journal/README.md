@@ -127,6 +127,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [The TypeScript client on feeds and tiles](typescript-feeds.md), and the embedded live view
 - [Tiles](tiles.md): history as files, and many openings in one check
 - [Exports](exports.md): history that can be checked again, and served by any web server
+- [Listing one organiser's draws](listing-draws.md)
 - [Verifying a round in 5 ms in TypeScript](typescript-speed.md) (version 2)
 - [A second verifier, from the specifications alone](second-verifier.md)
 - [Dice and shuffles from a round](game-results.md)
@@ -162,6 +163,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Testing the wiring by dropping its pieces](testing-the-wiring.md) (version 3)
 - [Moving the servers' tests to a fake clock](tests-on-a-fake-clock.md)
 - [Making CI quick](quick-ci.md), and then [CI from queues](ci-queues.md)
+- [CI on eight cores](ci-on-eight-cores.md)
 - [What could be deleted, and what had to stay](what-went.md)
 - [Running version 2 at full size](version-2-at-full-size.md) (version 2)
 - [What a peer may cost: one upload budget, and a charge for raw bytes](link-budgets.md) (version 2)

@@ -29,6 +29,7 @@ func drawCommand() *cobra.Command {
 "import" shows how a workbook or table is read, and prints its plain list.
 "id" prints the ID before there is a list, for tickets. "find" looks an ID up, and
 shows the result even if no receipt is published. "winners" lists a lotto's winning bets.
+"list" gives all of one organiser's draws, and checks a folder of their receipts.
 
 If the list is private, "prove" gives one entrant a proof of entry to "check".
 Or "hide" makes one file for all, with which "check" and "verify" need no list.`,
@@ -40,6 +41,7 @@ Or "hide" makes one file for all, with which "check" and "verify" need no list.`
 	cmd.AddCommand(drawImportCommand(), drawWinnersCommand())
 	cmd.AddCommand(drawIDCommand(), drawCommitCommand(), drawRunCommand(), drawVerifyCommand(), drawFindCommand())
 	cmd.AddCommand(drawProveCommand(), drawHideCommand(), drawCheckCommand(), drawStreamCommand(), drawKeyCommand())
+	cmd.AddCommand(drawLedgerCommand())
 	return cmd
 }
 

@@ -45,6 +45,7 @@ Exit status 1 means that something was forged or damaged; 2, that it did not fin
 	f.addSourceFlags(cmd)
 	f.addRangeFlags(cmd, "the folder's first, or else 1", "the newest that a tile holds")
 	cmd.Flags().StringVar(&job.Dir, "out", "", "the export's `FOLDER`, which holds nothing else")
+	cmd.Flags().BoolVar(&job.WithClaims, "claims", false, "also keep the registered draws, from now on, for \"draw list\"")
 	addJSONFlag(cmd)
 	return cmd
 }

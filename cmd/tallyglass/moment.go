@@ -72,6 +72,14 @@ func (m *moment) last(chain timetable) (uint64, error) {
 	return 0, fmt.Errorf("%s is before the chain's first round, at %s", m.text, chain.Due(1).Format(spec.TimeLayout))
 }
 
+// times returns the moment's first and last millisecond, which are zero for no moment.
+func (m *moment) times(chain timetable) (begins, end time.Time) {
+	if m.round > 0 {
+		return chain.Due(m.round), chain.Due(m.round)
+	}
+	return m.begins, m.end
+}
+
 // rangeFlags are --from and --to.
 type rangeFlags struct{ from, to moment }
 

@@ -107,6 +107,12 @@ func TestScripts(t *testing.T) {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "tamper": tamper, "replace": replace, "capture": capture, "guide": guide, "serving": serving,
 			"pretend": pretend,
+			// "reports STATUS COMMAND..." is for a command that prints its report whatever it finds.
+			"reports": func(ts *testscript.TestScript, _ bool, args []string) {
+				if err := ts.Exec(args[1], args[2:]...); fmt.Sprint(err) != "exit status "+args[0] {
+					ts.Fatalf("got %v, want exit status %s", err, args[0])
+				}
+			},
 			// "damage DIR HEIGHT" flips a bit of a seal in a data folder.
 			"damage": func(ts *testscript.TestScript, _ bool, args []string) {
 				height := chaintest.Must(strconv.ParseUint(args[1], 10, 64))

@@ -240,8 +240,13 @@ func read(c *spec.Chain, s *store.Store, part Part, number uint64) ([]byte, erro
 		if err != nil {
 			return nil, err
 		}
-		record := claims.Bytes()
-		return append(binary.BigEndian.AppendUint16(nil, uint16(len(record))), record...), nil
+		return AppendClaims(nil, claims), nil
 	}
 	return readBlock(c, s, number)
+}
+
+// AppendClaims adds a record of claims to those of an answer.
+func AppendClaims(records []byte, claims *registry.Record) []byte {
+	record := claims.Bytes()
+	return append(binary.BigEndian.AppendUint16(records, uint16(len(record))), record...)
 }

@@ -33,15 +33,22 @@ func (id ID) Closes() time.Time { return time.Unix(60*int64(binary.BigEndian.Uin
 
 // Earliest returns the first round that the draw may use. It is due two periods and 5 s after
 // closing, because members may open a round a little early, and a ticket seller's clock may be slow.
-func (id ID) Earliest(p spec.Params) uint64 {
-	notBefore := id.Closes().Add(closingGap(p))
+func (id ID) Earliest(p spec.Params) uint64 { return earliest(p, id.Closes()) }
+
+func earliest(p spec.Params, closes time.Time) uint64 {
+	notBefore := closes.Add(closingGap(p))
 	return p.RoundAt(notBefore.Add(-time.Millisecond)) + 1
 }
 
 func closingGap(p spec.Params) time.Duration { return 2*p.Period() + 5*time.Second }
 
 // FirstHeight returns the first block that may hold a claim for the ID, which is that of its earliest round.
-func (id ID) FirstHeight(p spec.Params) uint64 { return p.HeightOf(p.EpochOf(id.Earliest(p))) }
+func (id ID) FirstHeight(p spec.Params) uint64 { return FirstHeight(p, id.Closes()) }
+
+// FirstHeight is [ID.FirstHeight] for any closing time.
+func FirstHeight(p spec.Params, closes time.Time) uint64 {
+	return p.HeightOf(p.EpochOf(earliest(p, closes)))
+}
 
 // LastHeight returns the last block that may hold a claim for the ID.
 func (id ID) LastHeight(p spec.Params) uint64 { return id.FirstHeight(p) + Window - 1 }

@@ -35,10 +35,15 @@ func (s *Stamp) conclude(p spec.Params) *Stamp {
 		s.Void = s.Height == s.ID.LastHeight(p)
 		return s
 	}
-	// No share of a block is decrypted before that block is sealed. So a round of the claim's own block or
-	// of a later one was still secret when the claim was fixed, however late the beacon was running.
-	s.Round = max(s.ID.Earliest(p)+uint64(s.Claim.Wait), p.RoundsThrough(s.Height-1)+1)
+	s.Round = s.Claim.Round(p, s.ID, s.Height)
 	return s
+}
+
+// Round returns the round of the draw with an ID, if the block at a height is the first to hold a claim for it.
+// No share of a block is decrypted before that block is sealed. So a round of the claim's own block or
+// of a later one was still secret when the claim was fixed, however late the beacon was running.
+func (c *Claim) Round(p spec.Params, id ID, height uint64) uint64 {
+	return max(id.Earliest(p)+uint64(c.Wait), p.RoundsThrough(height-1)+1)
 }
 
 // Blocks is where [Search] finds sealed blocks, by height.

@@ -15,6 +15,9 @@ const (
 // TileFile returns the name of a tile's file.
 func TileFile(number uint64) string { return fmt.Sprint("tiles/", number) }
 
+// ClaimsFile names the claims of a tile's blocks, which only some exports have.
+func ClaimsFile(number uint64) string { return fmt.Sprint("claims/", number) }
+
 // HandoverFile returns the name of the file that has a handover with its changes.
 func HandoverFile(number uint64) string { return fmt.Sprint("handovers/", number) }
 

@@ -76,12 +76,13 @@ const lockFile = "export.lock"
 // A listing is what a folder holds, by the files' names alone.
 type listing struct {
 	tiles, handovers map[uint64]bool
-	leftovers        []string // the paths of what an interrupted export leaves
-	foreign          string   // the path of some file that no export of this chain has
+	claims           map[uint64]bool // by tile
+	leftovers        []string        // the paths of what an interrupted export leaves
+	foreign          string          // the path of some file that no export of this chain has
 }
 
 func (f Folder) list() (listing, error) {
-	l := listing{tiles: map[uint64]bool{}, handovers: map[uint64]bool{}}
+	l := listing{tiles: map[uint64]bool{}, handovers: map[uint64]bool{}, claims: map[uint64]bool{}}
 	err := fs.WalkDir(os.DirFS(f.Dir), ".", func(at string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
@@ -91,14 +92,17 @@ func (f Folder) list() (listing, error) {
 		number, _ := strconv.ParseUint(path.Base(name), 10, 64) // the name is held to it below
 		isTile, isHandover := name == spec.TileFile(number), number > 0 && name == spec.HandoverFile(number)
 		known := isTile || isHandover || name == spec.InfoFile || name == spec.LineageFile || name == spec.IndexFile
+		isClaims := name == spec.ClaimsFile(number)
 		switch {
-		case !entry.Type().IsRegular(), at != lockFile && (!ours || !known):
+		case !entry.Type().IsRegular(), at != lockFile && (!ours || !(known || isClaims)):
 			l.foreign = filepath.Join(f.Dir, at)
 			return fs.SkipAll
 		case temporary || at == lockFile:
 			l.leftovers = append(l.leftovers, filepath.Join(f.Dir, at))
 		case isTile:
 			l.tiles[number] = true
+		case isClaims:
+			l.claims[number] = true
 		case isHandover:
 			l.handovers[number] = true
 		}

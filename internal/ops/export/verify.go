@@ -26,6 +26,8 @@ type Export struct {
 	Chain *spec.Chain // with the export's handovers
 	Index spec.Index
 	files Files
+
+	HasClaims bool
 }
 
 // ErrNone reports a place that has no export at all, as when a path is mistyped.
@@ -69,6 +71,11 @@ func (f Folder) checkListed(l listing, index spec.Index) error {
 			return unfinished(f.Path(spec.TileFile(number)), unlisted)
 		}
 	}
+	for number := range l.claims {
+		if !l.tiles[number] || !l.claims[index.FirstTile] {
+			return unfinished(f.Path(spec.ClaimsFile(number)), "this file's tile, or the first tile's claims, are missing")
+		}
+	}
 	for number := range l.handovers {
 		if number > index.Handovers {
 			return unfinished(f.Path(spec.HandoverFile(number)), unlisted)
@@ -103,7 +110,11 @@ func open(ctx context.Context, files Files, hash spec.Hash) (*Export, error) {
 	_, err = load(ctx, files, spec.LineageFile, len(lineage), func(data []byte) (any, error) {
 		return nil, checkSame(data, lineage)
 	})
-	return &Export{c, index, files}, err
+	if err != nil {
+		return nil, err
+	}
+	e := &Export{Chain: c, Index: index, files: files}
+	return e, e.findClaims(ctx)
 }
 
 func checkSame(data, written []byte) error {
@@ -125,7 +136,10 @@ func (e *Export) CheckTiles(ctx context.Context, progress *Progress, signers *au
 			number := first + uint64(i)
 			check := func(data []byte) (*spec.Tile, error) { return checkTile(e.Chain, number, data) }
 			tiles[i], err = load(ctx, e.files, spec.TileFile(number), e.Chain.MaxTileSize(), check)
-			return err
+			if err != nil {
+				return err
+			}
+			return e.checkClaimsOf(ctx, number, tiles[i])
 		})
 		if err != nil {
 			return nil, err

@@ -30,6 +30,8 @@ type Job struct {
 	// Progress counts the tiles that the folder lacked, and Checked those that are then read back.
 	Progress, Checked Progress
 
+	WithClaims bool // a folder that has claims gets them in any case
+
 	folder Folder
 	held   listing
 	quick  atomic.Int64 // the server that last gave a good tile
@@ -61,6 +63,9 @@ func (j *Job) Run(ctx context.Context) (index spec.Index, err error) {
 	if err := j.writeTiles(ctx, index); err != nil {
 		return index, err
 	}
+	if err := j.writeClaims(ctx, index); err != nil {
+		return index, err
+	}
 	index, err = j.finish(ctx, index)
 	if err != nil {
 		return index, err
@@ -74,7 +79,7 @@ func (j *Job) checkOldFiles(ctx context.Context, index spec.Index) error {
 	_, err := open(ctx, j.folder, j.Chain.Hash())
 	err = cmp.Or(err, j.folder.checkListed(j.held, index))
 	if isAllNew := j.Progress.Total.Load() > index.LastTile-index.FirstTile; err == nil && !isAllNew {
-		_, err = (&Export{j.Chain, index, j.folder}).CheckTiles(ctx, &j.Checked, new(audit.Signers))
+		_, err = (&Export{Chain: j.Chain, Index: index, files: j.folder}).CheckTiles(ctx, &j.Checked, new(audit.Signers))
 	}
 	if history.IsLie(err) {
 		return fmt.Errorf("%w; move that file away, and run this again", err)

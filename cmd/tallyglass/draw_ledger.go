@@ -1,0 +1,188 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/ops/export"
+	"tallyglass.example/tallyglass/internal/ops/ledger"
+	"tallyglass.example/tallyglass/internal/spec"
+)
+
+type ledgerFlags struct {
+	auditFlags
+	organiser, export, receipts string
+}
+
+func drawLedgerCommand() *cobra.Command {
+	var f ledgerFlags
+	cmd := &cobra.Command{
+		Use:   "list --chain HASH (--url URL | --export DIR) --organiser KEY [--receipts DIR]",
+		Short: "List every draw that an organiser has registered, and check its receipts",
+		Long: `List reads every claim that the chain holds for those closing times, so a server can
+leave none out. It finds draws that were registered and never published.
+
+With --receipts it also verifies each receipt in a folder and below, and reports which
+draws have none. A receipt's entrants or bets must lie beside it: under the same name
+with another ending, or under any name if their folder has no other receipt.
+
+Exit status 1 means that something is invalid; 2, that the check could not be made;
+and 3, that a draw lacks a receipt that could be checked.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return verdict(f.run(cmd)) },
+	}
+	f.addSourceFlags(cmd)
+	f.addRangeFlags(cmd, "the first closing time", "the last")
+	cmd.Flags().StringVar(&f.organiser, "organiser", "", "the organiser's public `KEY`, as \"draw find\" shows it")
+	cmd.Flags().StringVar(&f.export, "export", "", "ask no mirror, and read this `FOLDER` of \"export --claims\"")
+	cmd.Flags().StringVar(&f.receipts, "receipts", "", "hold the receipts in this `FOLDER` to the list")
+	addJSONFlag(cmd)
+	return cmd
+}
+
+func (f *ledgerFlags) run(cmd *cobra.Command) error {
+	var q ledger.Query
+	if q.Organiser.UnmarshalText([]byte(f.organiser)) != nil {
+		return errors.New("--organiser takes a public key: 64 hexadecimal digits")
+	}
+	chain, source, err := f.source(cmd)
+	if err != nil {
+		return err
+	}
+	if _, _, err := f.rounds(chain); err != nil {
+		return err
+	}
+	q.From, _ = f.from.times(chain)
+	_, q.To = f.to.times(chain)
+	l, err := ledger.Read(cmd.Context(), chain, source, q)
+	if err != nil {
+		return err
+	}
+	rows := ledgerRows(chain, l)
+	if f.receipts != "" {
+		rows, err = withReceipts(cmd.Context(), beacon.Hash(chain.Hash()), l, rows, f.receipts)
+	}
+	if err != nil {
+		return err
+	}
+	if err := f.report(chain, l, rows).print(cmd); err != nil {
+		return err
+	}
+	return verdictOnRows(rows)
+}
+
+func (f *ledgerFlags) source(cmd *cobra.Command) (*spec.Chain, ledger.Source, error) {
+	if (f.export == "") == (len(f.urls) == 0) {
+		return nil, nil, errors.New("name either a mirror with --url or an export with --export")
+	} else if f.export == "" {
+		remote, err := f.server(cmd.Context())
+		if err != nil {
+			return nil, nil, err
+		}
+		return remote.Chain, ledger.Mirrors{Remote: remote}, remote.Lineage(cmd.Context())
+	}
+	hash, err := chainFlag(f.chain)
+	if err != nil {
+		return nil, nil, err
+	}
+	e, err := export.Folder{Dir: f.export, Chain: hash}.Open(cmd.Context())
+	if err != nil {
+		return nil, nil, err
+	}
+	return e.Chain, e, nil
+}
+
+// A ledgerRow is a registered draw, or a receipt for none.
+type ledgerRow struct {
+	Status string `json:"status"`
+	Draw   string `json:"draw,omitempty"`
+	Round  uint64 `json:"round,omitempty"`
+	Method string `json:"method,omitempty"`
+	Count  uint32 `json:"count,omitempty"` // of entrants, bets or a batch's tickets
+	Rivals int    `json:"rivals,omitempty"`
+	File   string `json:"file,omitempty"`
+	Why    string `json:"why,omitempty"`
+}
+
+// What the chain says of a draw.
+const (
+	rowDrawn      = "drawn"
+	rowRegistered = "registered"
+	rowVoid       = "void"
+	rowTickets    = "tickets"
+)
+
+func ledgerRows(chain *spec.Chain, l *ledger.Ledger) (rows []ledgerRow) {
+	for _, e := range l.Entries {
+		row := ledgerRow{Status: rowDrawn, Draw: e.ID.String(), Round: e.Round, Count: e.Claim.Count, Rivals: e.Rivals}
+		claim, err := draw.ParseClaim(beacon.Hash(chain.Hash()), e.Claim.Bytes())
+		switch {
+		case errors.Is(err, draw.ErrParts):
+			row.Status, row.Round, row.Method = rowTickets, 0, "a series or a batch"
+		case err != nil || e.Round > chain.LastRound():
+			row.Status, row.Round = rowVoid, 0
+		case chain.Due(e.Round).After(time.Now()):
+			row.Status, row.Method = rowRegistered, describeMethod(claim.Rules)
+		default:
+			row.Method = describeMethod(claim.Rules)
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+func (f *ledgerFlags) report(chain *spec.Chain, l *ledger.Ledger, rows []ledgerRow) *verdictReport {
+	r := newReport(12)
+	r.add("organiser", l.Organiser)
+	if !l.From.IsZero() {
+		r.add("from", l.From.UTC().Format(spec.TimeLayout))
+	}
+	if !l.To.IsZero() {
+		r.add("to", l.To.UTC().Format(spec.TimeLayout))
+	}
+	r.add("draws", len(l.Entries))
+	asOf := chain.Due(chain.RoundsThrough(l.Height)).Format(spec.TimeLayout)
+	r.values["final"], r.values["as_of"], r.values["rows"] = l.Final, asOf, orEmpty(rows)
+	r.values["block"], r.values["claims_hash"] = l.Height, l.Anchor
+	if l.Final {
+		r.say("complete", "for good: no later block can register a draw that closes by then")
+	} else {
+		r.say("complete", "as of %s; a later block may register more", asOf)
+	}
+	r.say("proof", "all claims read lead to %v, in the header of block %d", l.Anchor, l.Height)
+	r.addChain(chain)
+	r.addUnchecked("draws under other keys, unregistered draws, and single tickets, be they registered or postmarked")
+	if f.export != "" {
+		r.addUnchecked(`whether the export is the true history: "tallyglass verify" it, and compare its last proof`)
+	}
+	r.WriteString("\n")
+	table := tabwriter.NewWriter(r, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		fmt.Fprintf(table, "%s\t%s\t%s\n", row.Status, row.Draw, row.remarks())
+	}
+	_ = table.Flush() // into memory
+	return r
+}
+
+func (row ledgerRow) remarks() string {
+	var all []string
+	add := func(present bool, format string, value any) {
+		if present {
+			all = append(all, fmt.Sprintf(format, value))
+		}
+	}
+	add(row.Round > 0, "round %d", row.Round)
+	add(row.Method != "", "%s", row.Method)
+	add(row.Count > 0, "%d entries", row.Count)
+	add(row.Rivals > 0, "other lists that came later, and count for nothing: %d", row.Rivals)
+	add(row.File != "", "%q", row.File)
+	add(row.Why != "", "%q", row.Why)
+	return strings.Join(all, "; ")
+}
