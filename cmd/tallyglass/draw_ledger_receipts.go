@@ -108,7 +108,7 @@ func findReceipts(dir string) (found []foundReceipt, _ error) {
 	return found, err
 }
 
-// planInFile returns nil for a file that is no receipt. A proof of entry and a hidden list have a plan, but not its hash.
+// planInFile returns nil for a file that is no receipt. A proof or a hidden list has a plan, but not its hash.
 func planInFile(path string) (*draw.Plan, error) {
 	file, err := os.Open(path)
 	if err != nil {
