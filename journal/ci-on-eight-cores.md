@@ -16,4 +16,6 @@ By calculation it needed over two hours: the queues ran in turn, the timed one t
 No test, limit, load or seed changed. `.ci/run wide` plays what is left out, on 32 cores, with the seeds and fuzzing time of that size. On 32 cores `.ci/run` still plays everything.
 **The small run is a weaker gate all the same:** a change that breaks one of the other scenarios can land, unless somebody plays `wide`.
 
-We tried the sample beside the other stages and much other work. Seven of its 16 scenarios failed, each because its first round came late; the load average was 70. So on a small machine the sample runs beside nothing but idle schedules.
+We tried the sample beside the other stages and much other work. The load average was 70, and seven of its 16 scenarios failed. Six had a late first round.
+In `backlog` a block did not come within 39 s. Its logs were not kept; three runs at a high priority then passed, with that block after 2.8 to 10.9 s. Members make blocks at a low priority, so we suspect starving, but have not shown it.
+On a small machine the sample now runs beside nothing but idle schedules.
