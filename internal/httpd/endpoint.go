@@ -66,6 +66,8 @@ type Endpoint struct {
 	Vital func(path, query []byte) time.Duration
 	// Proxies are believed when they say for whom they make a request.
 	Proxies []netip.Prefix
+	// HandsOver has each TLS connection keep what [Conn.HandOver] needs.
+	HandsOver bool
 
 	limits      Limits
 	metrics     *Metrics

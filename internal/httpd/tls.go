@@ -40,8 +40,9 @@ type tlsSocket struct {
 	conn      *Conn
 	allowance int // bytes that may still be read
 	records   RecordCounter
-	costly    bool // a signature or a key exchange is still to be computed
-	holding   bool // a place in the queue
+	costly    bool     // a signature or a key exchange is still to be computed
+	holding   bool     // a place in the queue
+	sending   *sending // nil unless the stream could be handed over
 }
 
 // A RecordCounter counts the TLS records in what a peer sends.
@@ -79,6 +80,9 @@ func queued(config *tls.Config) *tls.Config {
 		chosen.VerifyConnection = func(tls.ConnectionState) error { // readers have no certificates to verify
 			under.costly = false
 			return nil
+		}
+		if under.conn.endpoint.HandsOver {
+			chosen.KeyLogWriter = keyLog{under}
 		}
 		return chosen, err
 	}
@@ -137,7 +141,9 @@ func (s *tlsSocket) Read(b []byte) (n int, err error) {
 }
 
 func (s *tlsSocket) Write(b []byte) (int, error) {
-	if !s.holding {
+	if s.sending != nil && !s.sending.note(b, s.conn.closing) {
+		return 0, errCutOff
+	} else if !s.holding {
 		return s.Conn.Write(b)
 	}
 	sent := s.TryWrite(b)

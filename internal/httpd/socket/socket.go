@@ -66,6 +66,7 @@ type direct interface {
 	behind() time.Duration
 	shutdown()
 	unsent() int
+	descriptor() int
 	resetOnClose()
 	holdUntilClose()
 }
@@ -171,6 +172,9 @@ func (c *Conn) Unsent() int {
 	}
 	return c.direct.unsent()
 }
+
+// Descriptor returns the socket of a polled connection. It is good until Close.
+func (c *Conn) Descriptor() int { return c.direct.descriptor() }
 
 // ResetOnClose makes Close reset the connection. That frees the memory of what is unsent, and the ports of both ends.
 func (c *Conn) ResetOnClose() {

@@ -146,6 +146,8 @@ func (p *polled) unsent() int {
 	return int(memory[unix.SK_MEMINFO_WMEM_QUEUED])
 }
 
+func (p *polled) descriptor() int { return p.fd }
+
 func (p *polled) resetOnClose() {
 	_ = unix.SetsockoptLinger(p.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // the socket is open
 }

@@ -17,45 +17,65 @@ import (
 
 // A device sends the datagrams that the kernel would send to its default gateway, at a fraction of the cost.
 type device struct {
-	routes atomic.Pointer[routes]
+	routes atomic.Pointer[Routes]
 	stop   context.CancelFunc
 
 	open  sync.RWMutex // held to read while a ring is in use
 	rings chan *Ring   // those that are free; nil once closed
 }
 
-// routes is what the kernel's tables said a moment ago.
-type routes struct {
-	gateway4, gateway6 *Hop           // nil while unknown
+// Routes is what the kernel's tables said of a device a moment ago.
+type Routes struct {
+	Gateway4, Gateway6 *Hop           // nil while unknown
+	Unsure             []net.IP       // the gateways that the kernel has not heard from lately
 	addresses          []netip.Addr   // of the device
 	elsewhere          []netip.Prefix // every destination with a route of its own, such as the local networks
 }
 
 // UseDevice has the port send through AF_XDP on an Ethernet device. It must come before any write.
 func (p *Port) UseDevice(name string) error {
-	link, err := netlink.LinkByName(name)
+	link, err := FindDevice(name)
 	if err != nil {
-		return fmt.Errorf("device %s: %w", name, err)
-	} else if link.Attrs().EncapType != "ether" {
-		return fmt.Errorf("%s is not an Ethernet device", name)
+		return err
 	}
-	queues := max(1, min(link.Attrs().NumTxQueues, runtime.GOMAXPROCS(0)))
+	rings, err := OpenRings(link)
+	if err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancel(context.Background())
-	d := &device{stop: stop, rings: make(chan *Ring, queues)}
-	for queue := range queues {
-		ring, err := OpenRing(link.Attrs().Index, queue)
-		if err != nil && queue == 0 {
-			stop()
-			return fmt.Errorf("device %s: %w", name, err)
-		} else if err != nil {
-			break // a driver counts queues that are switched off too
-		}
+	d := &device{stop: stop, rings: make(chan *Ring, len(rings))}
+	for _, ring := range rings {
 		d.rings <- ring
 	}
-	d.routes.Store(readRoutes(link))
+	d.routes.Store(ReadRoutes(link))
 	go d.followRoutes(ctx, link)
 	p.device = d
 	return nil
+}
+
+// FindDevice returns the Ethernet device with a name.
+func FindDevice(name string) (netlink.Link, error) {
+	link, err := netlink.LinkByName(name)
+	if err != nil {
+		return nil, fmt.Errorf("device %s: %w", name, err)
+	} else if link.Attrs().EncapType != "ether" {
+		return nil, fmt.Errorf("%s is not an Ethernet device", name)
+	}
+	return link, nil
+}
+
+// OpenRings opens a ring for each core, as far as the device has queues.
+func OpenRings(link netlink.Link) (rings []*Ring, err error) {
+	for queue := range max(1, min(link.Attrs().NumTxQueues, runtime.GOMAXPROCS(0))) {
+		ring, err := OpenRing(link.Attrs().Index, queue)
+		if err != nil && queue == 0 {
+			return nil, fmt.Errorf("device %s: %w", link.Attrs().Name, err)
+		} else if err != nil {
+			break // a driver counts queues that are switched off too
+		}
+		rings = append(rings, ring)
+	}
+	return rings, nil
 }
 
 func (d *device) followRoutes(ctx context.Context, link netlink.Link) {
@@ -64,14 +84,14 @@ func (d *device) followRoutes(ctx context.Context, link netlink.Link) {
 		case <-ctx.Done():
 			return
 		case <-tick:
-			d.routes.Store(readRoutes(link))
+			d.routes.Store(ReadRoutes(link))
 		}
 	}
 }
 
-// readRoutes leaves out what it cannot read, and the socket then sends all that would have needed it.
-func readRoutes(link netlink.Link) *routes {
-	r := new(routes)
+// ReadRoutes leaves out what it cannot read, and the socket then sends all that would have needed it.
+func ReadRoutes(link netlink.Link) *Routes {
+	r := new(Routes)
 	addresses, _ := netlink.AddrList(link, netlink.FAMILY_ALL)
 	for _, a := range addresses {
 		r.addresses = append(r.addresses, addressOf(a.IP))
@@ -91,9 +111,9 @@ func readRoutes(link netlink.Link) *routes {
 			r.elsewhere = append(r.elsewhere, netip.PrefixFrom(addressOf(route.Dst.IP), length))
 		case route.LinkIndex != link.Attrs().Index:
 		case route.Family == netlink.FAMILY_V4:
-			r.gateway4 = hopTo(route.Gw, link)
+			r.Gateway4 = r.hopTo(route.Gw, link)
 		case route.Family == netlink.FAMILY_V6:
-			r.gateway6 = hopTo(route.Gw, link)
+			r.Gateway6 = r.hopTo(route.Gw, link)
 		}
 	}
 	r.elsewhere = outermost(r.elsewhere)
@@ -118,7 +138,7 @@ func outermost(prefixes []netip.Prefix) (kept []netip.Prefix) {
 
 // hopTo returns nil for a gateway that the kernel has not heard from lately. Datagrams then go through the socket,
 // which makes the kernel ask again.
-func hopTo(gateway net.IP, link netlink.Link) *Hop {
+func (r *Routes) hopTo(gateway net.IP, link netlink.Link) *Hop {
 	const unsure = netlink.NUD_STALE | netlink.NUD_FAILED | netlink.NUD_INCOMPLETE
 	neighbours, _ := netlink.NeighList(link.Attrs().Index, netlink.FAMILY_ALL)
 	for _, n := range neighbours {
@@ -127,21 +147,21 @@ func hopTo(gateway net.IP, link netlink.Link) *Hop {
 			return (*Hop)(hop)
 		}
 	}
+	r.Unsure = append(r.Unsure, gateway)
 	return nil
 }
 
-// hop returns the way to the gateway, or nil if a datagram does not go there.
-func (r *routes) hop(d *Datagram) *Hop {
-	to := d.Remote.Addr()
+// Hop returns the way to the gateway, or nil if a packet does not go there.
+func (r *Routes) Hop(from, to netip.Addr) *Hop {
 	after, found := slices.BinarySearchFunc(r.elsewhere, to, func(p netip.Prefix, a netip.Addr) int {
 		return p.Addr().Compare(a)
 	})
-	if found || (after > 0 && r.elsewhere[after-1].Contains(to)) || !slices.Contains(r.addresses, d.Local) {
+	if found || (after > 0 && r.elsewhere[after-1].Contains(to)) || !slices.Contains(r.addresses, from) {
 		return nil
 	} else if to.Is4() {
-		return r.gateway4
+		return r.Gateway4
 	}
-	return r.gateway6
+	return r.Gateway6
 }
 
 // write sends what it can from a port, and appends the other datagrams to rest.
@@ -155,7 +175,7 @@ func (d *device) write(port uint16, datagrams, rest []Datagram) (_ []Datagram, d
 	defer func() { d.rings <- ring }()
 	for i := range datagrams {
 		next := &datagrams[i]
-		hop := routes.hop(next)
+		hop := routes.Hop(next.Local, next.Remote.Addr())
 		if hop == nil || !ring.Add(hop, netip.AddrPortFrom(next.Local, port), next.Remote, next.Data) {
 			rest = append(rest, *next)
 		}

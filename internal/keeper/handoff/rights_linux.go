@@ -1,0 +1,5 @@
+package handoff
+
+import "syscall"
+
+func rights(socket int) []byte { return syscall.UnixRights(socket) }
