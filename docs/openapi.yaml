@@ -176,6 +176,12 @@ paths:
           in: query
           description: Selects a compact stream. Lower ranks are sent each new round first. It cannot be given with `role`.
           schema: {type: integer, minimum: 0, maximum: 255}
+        - name: seals
+          in: query
+          description: |
+            Selects an endless compact stream that also brings seals, in events named `seal`, as section 10
+            of SPEC.md says. It cannot be given with `role` or `count`.
+          schema: {type: boolean, enum: [true]}
       responses:
         "200":
           description: Rounds and heartbeats.

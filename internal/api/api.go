@@ -96,6 +96,9 @@ type Config struct {
 	TLS *tls.Config
 	// LeasePort is the UDP port on which this server gives leases, or 0.
 	LeasePort uint16
+	// Park is offered a stream with seals whenever that has been sent all that is due, and is about to wait.
+	// If it takes the stream, nothing more is sent, and the connection is closed. It must be cheap, or detach.
+	Park func(conn *httpd.Conn, rank uint8, at spec.StreamPosition) (taken bool)
 	// Retired is the operator's word that the store holds all that there is, whatever the clock says.
 	Retired bool
 	// LineageUnsure takes the handovers out of that word, since the store may have lost some.
@@ -123,6 +126,9 @@ type server struct {
 	caches
 	opener atomic.Pointer[opener] // see [server.compactOpener]
 
+	released atomic.Pointer[release] // see [server.releasePieces]
+	seals    [recentSeals]sealSlot
+
 	broadcaster *httpd.Broadcaster // of each new round
 }
 
@@ -143,6 +149,7 @@ func newServer(c Config) *server {
 		caches:        newCaches(c.Limits),
 	}
 	s.started.Store(new(c.Now()))
+	s.released.Store(new(release))
 	return s
 }
 
@@ -166,6 +173,7 @@ func Serve(ctx context.Context, c Config) error {
 
 	s := newServer(c)
 	defer s.metrics.Register(c.Registry, c.TLS)()
+	s.releasePieces(c.Store.Head(), c.Store.Head().Round)
 	s.broadcaster.Advance(c.Store.Head().Round+1, s.renderBroadcast)
 	group, ctx := errgroup.WithContext(ctx)
 	broadcasting, stop := context.WithCancel(context.WithoutCancel(ctx)) // until the last reader has gone

@@ -40,6 +40,7 @@ const (
 	heldParameter
 	heightsParameter
 	rankParameter
+	sealsParameter
 	binaryParameter     // for the routes that have two forms
 	uncheckedParameters // the handler deals with any query itself
 )
@@ -47,7 +48,7 @@ const (
 var parameterNames = map[string]parameters{
 	"wait": waitParameter, "from": fromParameter, "count": countParameter, "at": atParameter, "changes": changesParameter,
 	"claim": claimParameter, "role": roleParameter, "held": heldParameter, "heights": heightsParameter,
-	"rank": rankParameter, "binary": binaryParameter,
+	"rank": rankParameter, "seals": sealsParameter, "binary": binaryParameter,
 }
 
 // parseQuery refuses what is not allowed, so that nobody can walk past a cache
@@ -74,8 +75,8 @@ func parseQuery(text []byte, allowed parameters) (q query, err error) {
 			q.changes, err = true, wantTrue("changes", value)
 		case heldParameter:
 			q.held, err = true, wantTrue("held", value)
-		case binaryParameter:
-			err = wantTrue("binary", value)
+		case binaryParameter, sealsParameter:
+			err = wantTrue(string(name), value)
 		case claimParameter:
 			q.claim, err = parseHex("claim", value)
 		case heightsParameter:

@@ -50,7 +50,7 @@ const (
 const (
 	recordParameters  = waitParameter | binaryParameter
 	rangeParameters   = fromParameter | countParameter | recordParameters
-	streamParameters  = fromParameter | countParameter | roleParameter | rankParameter
+	streamParameters  = fromParameter | countParameter | roleParameter | rankParameter | sealsParameter
 	lineageParameters = fromParameter | changesParameter | heightsParameter
 )
 

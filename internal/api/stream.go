@@ -42,11 +42,15 @@ type stream struct {
 	left uint64 // how many events are still to be sent
 
 	told *opener // the last head that was sent; nil unless the stream is compact
+
+	piece spec.PiecePlace // the next to send; zero unless the stream has seals
+	seal  *sealEvents     // the one that is being sent
 }
 
 // An opener is how every compact stream begins, until there is a newer seal or committee.
 type opener struct {
 	sealed, committee uint64
+	id                spec.Hash // the committee's
 	headers           string
 	greeting, head    httpd.Piece // the greeting includes the head
 }
@@ -60,7 +64,7 @@ func (s *server) compactOpener() *opener {
 	}
 	head := spec.StreamHead{Sealed: sealed, Committee: committee.ID()}.Event()
 	first := httpd.NewPiece(slices.Concat(greeting[httpd.Bare], head))
-	o = &opener{sealed, committee.Number, streamHeaders, first, httpd.NewPiece(head)}
+	o = &opener{sealed, committee.Number, committee.ID(), streamHeaders, first, httpd.NewPiece(head)}
 	if s.LeasePort != 0 {
 		o.headers += fmt.Sprintf("%s: %d\r\n", LeasePortHeader, s.LeasePort)
 	}
@@ -69,9 +73,11 @@ func (s *server) compactOpener() *opener {
 }
 
 func (s *server) getStream(req *request) error {
-	compact := req.query.given&rankParameter != 0
+	compact, seals := req.query.given&(rankParameter|sealsParameter) != 0, req.query.given&sealsParameter != 0
 	if compact && req.query.given&roleParameter != 0 {
-		return badRequest("a stream has a rank or a role, but not both")
+		return badRequest("a stream has a role, or else a rank or seals")
+	} else if seals && req.query.count > 0 {
+		return badRequest("a stream with seals has no end, and so no count")
 	}
 	next, err := s.streamStart(req, compact)
 	if err != nil {
@@ -83,6 +89,9 @@ func (s *server) getStream(req *request) error {
 	if compact {
 		answer.told = s.compactOpener()
 		first, headers = answer.told.greeting, answer.told.headers
+	}
+	if seals { // one that waits for a later round gets the seals of the present meanwhile
+		answer.piece.Height = s.Chain.HeightOf(s.Chain.EpochOf(min(next, s.Store.Head().Round+1)))
 	}
 	if req.conn.BeginStream(req.query.count > 0, first, headers) {
 		answer.advance(0)
@@ -107,21 +116,31 @@ func refuseStream(req *request, why *httpd.Problem) error {
 func (s *stream) advance(wait time.Duration) {
 	conn := s.conn
 	s.OnReader()
-	stored := s.next <= s.Store.Head().Round // before the head is told, which must cover this round
-	if s.left > 0 && (!s.tellCommittee() || (stored && !s.replay())) {
+	due, head := s.released.Load(), s.Store.Head() // before the committee is told, which must cover both
+	stored, serial := s.next <= head.Round, uint64(1<<serialBits-1)
+	var end spec.PiecePlace
+	if s.piece.Height > 0 {
+		if end, serial = due.end, due.serial; stored {
+			end = s.neededBefore(s.next, head)
+		}
+	}
+	if s.left > 0 && (!s.tellCommittee() || !s.tellSeals(end) || (stored && !s.replay())) {
 		conn.EndStream()
 		return
-	} else if s.left == 0 {
+	} else if s.left == 0 || (s.piece.Height > 0 && s.park(head, due)) {
 		return
 	}
 	if stored || wait <= 0 {
 		wait = s.silence()
 	}
+	if stored && s.piece.Height > 0 {
+		serial = 0 // which ends the wait at once, since pieces may be due after this round
+	}
 	framing := int(s.framing())
 	if s.told == nil {
 		conn.WaitAs(s.req.query.role, s.next, formEvent+framing, wait, s.Resume)
 	} else {
-		conn.WaitInRank(s.rank, s.told.committee, s.next, formCopy+framing, wait, s)
+		conn.WaitInRank(s.rank, newsOf(s.told.committee, serial), s.next, formCopy+framing, wait, s)
 	}
 }
 
@@ -142,7 +161,7 @@ func (s *stream) Resume(served bool) *httpd.Problem {
 	case served:
 		s.next, s.left = s.next+1, s.left-1
 	case s.next <= head:
-	case !conn.Abandoned() && conn.WaitLeft() > 0: // the committee has changed
+	case !conn.Abandoned() && conn.WaitLeft() > 0: // the committee has changed, or pieces are due
 		s.advance(max(1, conn.WaitLeft()))
 		return nil
 	// A server that has fallen behind lets its readers go elsewhere.

@@ -46,16 +46,25 @@ func (s *server) renderBroadcast(number uint64) ([][]byte, error) {
 
 // broadcastRounds sends each new round to those who wait for it, until ctx ends.
 func (s *server) broadcastRounds(ctx context.Context) {
+	// Pieces of seals follow the round paced. The round timed is the next that they will follow.
+	paced := s.Store.Head().Round
+	timed := paced
+	var midway <-chan time.Time
 	for {
 		head := s.Store.Head()
+		if head.Round > timed {
+			timed, midway = head.Round, time.After(s.untilPieces(head.Round))
+		}
 		s.Notes.Stored(head.Round)
 		s.noteArrival(head.Round)
-		s.broadcaster.Announce(s.Chain.Newest().Number)
+		s.broadcaster.Announce(newsOf(s.Chain.Newest().Number, s.releasePieces(head, paced).serial))
 		readers := s.broadcaster.Advance(head.Round+1, s.renderBroadcast)
 		s.Notes.Served(head.Round, readers)
 		s.broadcaster.Expect(s.Chain.Due(head.Round + 1).Sub(s.Now()))
 		select {
 		case <-head.Changed:
+		case <-midway:
+			paced = timed
 		case <-ctx.Done():
 			return
 		}
