@@ -59,7 +59,7 @@ Unless you name other settings, it checks the installed ones.`,
 	}
 	m.addFlags(mirror)
 	addJSONFlag(mirror)
-	cmd.AddCommand(mirror, doctorChangeCommand())
+	cmd.AddCommand(mirror, doctorKeeperCommand(), doctorChangeCommand())
 	return cmd
 }
 

@@ -110,6 +110,7 @@ func rootCommand() *cobra.Command {
 		// Mirrors.
 		mirrorCommand(),
 		relayCommand(),
+		keeperCommand(),
 		auditCommand(),
 
 		// Members.

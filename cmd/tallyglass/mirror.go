@@ -67,7 +67,7 @@ func (f *mirrorFlags) addFlags(cmd *cobra.Command) {
 	// serves readers. See journal/storage-layout.md.
 	flags.StringVar(&f.keepShares, "keep-shares", "forever", "keep encrypted shares for this `TIME`, such as 90d or 12h")
 	f.servingFlags.addFlags(cmd)
-	configurable(cmd, "mirror", "dir", "genesis", "tls-cert", "tls-key")
+	configurable(cmd, "mirror", "dir", "genesis", "tls-cert", "tls-key", "keeper")
 }
 
 func (f *mirrorFlags) config() (c mirror.Config, err error) {

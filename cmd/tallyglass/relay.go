@@ -37,7 +37,7 @@ machine, in any language. docs/guides/other-languages.md lists those calls.`,
 	cmd.Flags().StringSliceVar(&f.urls, "url", nil, "the `URL` of a mirror or relay to follow; repeat it")
 	f.calls.addFlags(cmd)
 	f.servingFlags.addFlags(cmd)
-	configurable(cmd, "relay", "genesis", "tls-cert", "tls-key", "office")
+	configurable(cmd, "relay", "genesis", "tls-cert", "tls-key", "office", "keeper")
 	return cmd
 }
 

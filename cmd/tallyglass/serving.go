@@ -22,6 +22,7 @@ import (
 type servingFlags struct {
 	chain, genesis, pinned   string
 	http, metrics, cert, key string
+	keeper                   string
 	proxies, archives        []string
 	limits                   api.Limits
 	leases                   leaseFlags
@@ -59,12 +60,15 @@ func (f *servingFlags) addFlags(cmd *cobra.Command) {
 	// An archive spares the upstreams reads of old rounds, and gives those that they lack, a gain that has no figure.
 	// There is none by default, since only the operator knows one. Name one if you have one. See journal/exports.md.
 	flags.StringSliceVar(&f.archives, "archive", nil, "the `URL` of a served export, to read old rounds from; repeat it")
+	// A parked stream takes a fraction of the CPU and memory, and outlasts a restart. Parking is off because it needs a
+	// privileged service, and has met no real network card. Turn it on for over 150,000 streams. See journal/keeper.md.
+	flags.StringVar(&f.keeper, "keeper", "", "experimental: park TLS streams with the keeper at this `SOCKET`")
 	f.leases.addFlags(cmd)
 	f.logging.addFlags(cmd)
 }
 
 func (f *servingFlags) config() (c mirror.Config, err error) {
-	c = mirror.Config{Limits: f.limits}
+	c = mirror.Config{Limits: f.limits, Keeper: f.keeper}
 	c.Log, err = f.logger(os.Stderr)
 	if err != nil {
 		return c, err
@@ -76,6 +80,8 @@ func (f *servingFlags) config() (c mirror.Config, err error) {
 	switch {
 	case (f.cert == "") != (f.key == ""):
 		return c, errors.New("give --tls-cert and --tls-key together")
+	case f.keeper != "" && f.cert == "":
+		return c, errors.New("a keeper takes only streams in TLS; give --tls-cert and --tls-key, or leave out --keeper")
 	case f.limits.Connections < 1 || f.limits.PerAddress < 0:
 		return c, errors.New("--max-connections and --max-per-address must be positive")
 	}

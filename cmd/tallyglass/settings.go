@@ -18,7 +18,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 )
 
-var sectionNames = []string{"member", "mirror", "relay"}
+var sectionNames = []string{"member", "mirror", "relay", "keeper"}
 
 func environmentPrefix(section string) string { return "TALLYGLASS_" + strings.ToUpper(section) + "_" }
 
@@ -106,7 +106,7 @@ func applyText(flags *pflag.FlagSet, data []byte, dir, section string) error {
 	}
 	for name, content := range sections {
 		if _, isTable := content.(map[string]any); !isTable || !slices.Contains(sectionNames, name) {
-			return fmt.Errorf("%q is out of place; every setting goes under [member] or [mirror], or [relay]", name)
+			return fmt.Errorf("%q is out of place; every setting goes under [member] or [mirror], or [relay] or [keeper]", name)
 		}
 	}
 	settings, _ := sections[section].(map[string]any)
@@ -130,7 +130,7 @@ func applyText(flags *pflag.FlagSet, data []byte, dir, section string) error {
 // checkNames finds a misspelling in the other command's section too, so that it
 // does not lie in wait for that command's next start.
 func checkNames(sections map[string]any) error {
-	for _, cmd := range []*cobra.Command{memberCommand(), mirrorCommand(), relayCommand()} {
+	for _, cmd := range []*cobra.Command{memberCommand(), mirrorCommand(), relayCommand(), keeperCommand()} {
 		settings, _ := sections[cmd.Name()].(map[string]any)
 		for _, name := range slices.Sorted(maps.Keys(settings)) {
 			if cmd.Flags().Lookup(name) == nil {

@@ -26,7 +26,7 @@ func setupCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(setupMemberCommand(), setupMirrorCommand())
+	cmd.AddCommand(setupMemberCommand(), setupMirrorCommand(), setupKeeperCommand())
 	return cmd
 }
 

@@ -51,6 +51,7 @@ func rootCommand() *cobra.Command {
 		clientsCommand(),
 		crowdCommand(), floodCommand(),
 		originCommand(),
+		parkedCommand(),
 		longChainCommand(),
 		chaosCommand(),
 		recordCommand(),

@@ -196,6 +196,6 @@ func (s *server) newEndpoint(l Limits, q *queues) *httpd.Endpoint {
 	})
 	endpoint.TakesPost = func(path []byte) bool { return string(bytes.TrimPrefix(path, s.chainPath)) == drawsPath }
 	endpoint.IsHealth = func(path []byte) bool { return string(bytes.TrimPrefix(path, s.chainPath)) == healthPath }
-	endpoint.Vital, endpoint.Proxies = s.vital, s.Proxies
+	endpoint.Vital, endpoint.Proxies, endpoint.HandsOver = s.vital, s.Proxies, s.Park != nil
 	return endpoint
 }

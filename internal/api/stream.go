@@ -147,10 +147,13 @@ func (s *stream) advance(wait time.Duration) {
 // silence is over a period, so that a round which is a little late causes no sign of life.
 func (s *stream) silence() time.Duration {
 	if s.told != nil {
-		return min(s.Chain.Period()*9/8, longestSilence)
+		return RepeatAfter(s.Chain.Period())
 	}
 	return heartbeatAfter(s.Chain.Period())
 }
+
+// RepeatAfter is the silence after which a compact stream repeats its newest round.
+func RepeatAfter(period time.Duration) time.Duration { return min(period*9/8, longestSilence) }
 
 func heartbeatAfter(period time.Duration) time.Duration { return min(period*5/4, longestSilence) }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/keeper/handoff"
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // A socket is a connection that the kernel still holds.
@@ -46,7 +47,7 @@ func isRefusal(outcome string) bool { return outcome != offerParked && outcome !
 
 // admit parks a stream if it can. Nothing is sealed before the last step, after which nothing is refused.
 func (k *keeper) admit(session uint64, o *handoff.Offer, c socket) (outcome string) {
-	next, start, found := k.log.Load().after(session, o.Mark)
+	next, start, found := k.log.Load().after(session, o.At)
 	state, err := c.state()
 	client := state.remote.Addr()
 	switch {
@@ -56,7 +57,7 @@ func (k *keeper) admit(session uint64, o *handoff.Offer, c socket) (outcome stri
 		return offerPosition
 	case err != nil:
 		return offerBusy
-	case state.segment < handoff.MaxEvent+recordOverhead || !k.device.reaches(state.local.Addr(), client):
+	case state.segment < spec.MaxEventSize+recordOverhead || !k.device.reaches(state.local.Addr(), client):
 		return offerPath
 	}
 	sealer, record, ok := newSealer(o.Keys)

@@ -67,7 +67,7 @@ func (c *card) attach(hooks ...hook) (failures error) {
 	for _, c.hook = range hooks {
 		program, err := loadFilter(c.hook, c.flows, c.array)
 		if err != nil {
-			return fmt.Errorf("loading the kernel program, which needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN: %w", err)
+			return fmt.Errorf("loading the kernel program, which needs CAP_BPF and CAP_NET_ADMIN: %w", err)
 		}
 		defer program.Close()
 		var attached link.Link

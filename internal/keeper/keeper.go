@@ -22,13 +22,14 @@ import (
 
 	"tallyglass.example/tallyglass/internal/keeper/handoff"
 	"tallyglass.example/tallyglass/internal/lease/udp"
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // Config is what [Run] needs.
 type Config struct {
 	Socket   string // the path at which the mirror finds it
 	Device   string
-	Mbit     int // that frames may take of the link
+	Mbit     int // that frames may take of the link; at least [LeastMbit]
 	Places   int
 	Log      *slog.Logger
 	Registry prometheus.Registerer // or nil
@@ -41,6 +42,8 @@ const (
 	longestAlone = time.Minute
 	// DrainRate is how many streams are reset in a second. Each then costs some mirror a handshake.
 	DrainRate = 5000
+	// LeastMbit leaves room for a few repairs at each tick.
+	LeastMbit = 10
 )
 
 // A device is the way to the clients.
@@ -70,14 +73,14 @@ type keeper struct {
 	mu       sync.Mutex // is held to extend the log, too
 	hello    handoff.Hello
 	session  uint64        // counts them; only the newest may add entries
-	round    uint64        // the newest in the log, or 0 if any may follow
-	copy     []byte        // its event
+	mark     handoff.Mark  // of the newest entry; while its round is 0, any may follow
+	copy     []byte        // of that round
 	copiedAt time.Duration // or last repeated
 	heardAt  time.Duration // that the mirror keeps up
 }
 
 func newKeeper(c Config, d device, slots []slot, outlets []outlet) *keeper {
-	const burst = blockSize * (mostOutstanding + 1) * 1024 // more than any block's frames
+	burst := max(batch*1024, c.Mbit*1e6/8/500) // 2 ms, since a sleep may last that much too long
 	k := &keeper{Config: c, device: d, table: newTable(slots), started: time.Now(), grown: make(chan struct{}, 1)}
 	k.pace, k.metrics = rate.NewLimiter(rate.Limit(c.Mbit)*1e6/8, burst), newMetrics(c.Registry, k.table)
 	k.log.Store(new(log))
@@ -90,42 +93,41 @@ func newKeeper(c Config, d device, slots []slot, outlets []outlet) *keeper {
 func (k *keeper) clock() time.Duration { return time.Since(k.started) }
 
 // greet begins a session.
-func (k *keeper) greet(h *handoff.Hello) (session uint64, next uint64, err error) {
+func (k *keeper) greet(h *handoff.Hello) (session uint64, at handoff.Mark, err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.table.held() == 0 {
-		k.round = 0
+		k.mark = handoff.Mark{}
 	} else if h.Chain != k.hello.Chain {
 		k.draining.Store(true)
-		return 0, 0, errors.New("the mirror has another chain than the parked streams, so they are being reset")
+		return 0, at, errors.New("the mirror has another chain than the parked streams, so they are being reset")
 	}
 	k.hello = *h
 	k.session++
-	if k.round > 0 {
-		next = k.round + 1
-	}
-	return k.session, next, nil
+	return k.session, k.mark, nil
 }
 
 // extend adds an entry of the mirror's.
 func (k *keeper) extend(session uint64, e *handoff.Entry) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	round, last := e.Mark.Round, k.mark.Round
 	switch {
 	case session != k.session:
 		return errors.New("the session is over")
-	case len(e.Event) > handoff.MaxEvent:
-		return fmt.Errorf("an event has %d bytes, of at most %d", len(e.Event), handoff.MaxEvent)
-	case e.Round != 0 && k.round != 0 && e.Round != k.round+1:
-		return fmt.Errorf("round %d follows round %d", e.Round, k.round)
+	case len(e.Event) > spec.MaxEventSize:
+		return fmt.Errorf("an event has %d bytes, of at most %d", len(e.Event), spec.MaxEventSize)
+	case last != 0 && round != last && round != last+1:
+		return fmt.Errorf("round %d follows round %d", round, last)
 	}
 	k.heardAt = k.clock()
-	if e.Round != 0 {
-		k.round, k.copy, k.copiedAt = e.Round, slices.Clone(e.Event), k.heardAt
+	if len(e.Event) == 0 {
+		return nil
+	} else if round != last {
+		k.copy, k.copiedAt = slices.Clone(e.Event), k.heardAt
 	}
-	if len(e.Event) > 0 {
-		k.add(e.Event, entry{session: session, mark: e.Mark})
-	}
+	k.mark = e.Mark
+	k.add(e.Event, entry{session: session, position: e.Mark.StreamPosition})
 	return nil
 }
 
@@ -143,7 +145,7 @@ func (k *keeper) review(stopping bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	now, held := k.clock(), k.table.held()
-	if held > 0 && k.round > 0 && now-k.copiedAt >= k.hello.Silence {
+	if held > 0 && k.mark.Round > 0 && now-k.copiedAt >= k.hello.Silence {
 		k.copiedAt = now
 		k.add(k.copy, entry{})
 	}

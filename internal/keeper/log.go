@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/keeper/handoff"
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // A log holds the recent events that every stream gets. An entry never changes, and makes one record and one segment.
@@ -21,7 +21,7 @@ type entry struct {
 	start, end uint32 // of its record, among the bytes of all
 	added      time.Duration
 	session    uint64 // in which the mirror sent it, or 0 for a repeat
-	mark       handoff.Mark
+	position   spec.StreamPosition
 }
 
 func (l *log) end() uint64 { return l.first + uint64(len(l.entries)) }
@@ -39,10 +39,10 @@ func (l *log) with(event []byte, e entry) *log {
 	return &log{l.first + uint64(old), append(slices.Clip(l.entries[old:]), e), e.end}
 }
 
-// after returns the index that follows a session's last entry with a mark.
-func (l *log) after(session uint64, mark handoff.Mark) (index uint64, start uint32, found bool) {
+// after returns the index that follows a session's last entry at a position.
+func (l *log) after(session uint64, at spec.StreamPosition) (index uint64, start uint32, found bool) {
 	for i, e := range slices.Backward(l.entries) {
-		if e.session == session && e.mark == mark {
+		if e.session == session && e.position == at {
 			return l.first + uint64(i) + 1, e.end, true
 		}
 	}

@@ -100,9 +100,9 @@ func (k *keeper) follow(p *peer, socketOf func(int) socket) {
 		_ = p.send(&handoff.Welcome{Version: handoff.Version}) // the mirror says what is wrong
 		return
 	}
-	session, next, err := k.greet(&hello)
+	session, at, err := k.greet(&hello)
 	if err == nil {
-		err = p.send(&handoff.Welcome{Version: handoff.Version, Next: next})
+		err = p.send(&handoff.Welcome{Version: handoff.Version, Mark: at})
 	}
 	k.metrics.mirrors.Set(1)
 	defer k.metrics.mirrors.Set(0)

@@ -35,10 +35,11 @@ type sender struct {
 	now        time.Duration
 	hop4, hop6 *udp.Hop
 	nonce      [12]byte
+	bytes      int // since the last flush
 	tally
 }
 
-type tally struct{ frames, bytes, repairs, dropped int }
+type tally struct{ frames, repairs, dropped int }
 
 // begin takes a block.
 func (w *sender) begin(b *block) {
@@ -47,12 +48,17 @@ func (w *sender) begin(b *block) {
 	w.hop4, w.hop6 = w.device.hops()
 }
 
-// finish gives the block back, and waits for as long as its frames take on the link.
 func (w *sender) finish(b *block) {
 	b.Unlock()
-	w.dropped += w.out.Flush()
+	w.flush()
 	w.metrics.count(w.tally)
+}
+
+// flush waits until the link has room for the frames so far, and hands them to the device.
+func (w *sender) flush() {
 	time.Sleep(w.pace.ReserveN(time.Now(), w.bytes).Delay())
+	w.bytes = 0
+	w.dropped += w.out.Flush()
 }
 
 func (w *sender) sweep(b *block) {
@@ -107,7 +113,10 @@ func (w *sender) keepsUp(s *stream, shared *slot) bool {
 // It returns when the stream next needs a look.
 func (w *sender) serve(s *stream, shared *slot) (wake time.Duration) {
 	l := w.entries
-	if s.lacks < s.next && w.now >= s.repairAt && w.mayRepair(l.at(s.lacks)) {
+	if s.lacks < s.next && w.now >= s.repairAt {
+		if !w.mayRepair(l.at(s.lacks)) {
+			return s.repairAt
+		}
 		s.tries = min(s.tries+1, 8)
 		s.repairAt = w.now + min(s.pause<<s.tries, longestPause)
 		w.repairs++
@@ -170,7 +179,7 @@ func (w *sender) hop(s *stream) *udp.Hop {
 // room returns the place of the next frame. If the device takes nothing, that is a place from which it will be lost.
 func (w *sender) room() []byte {
 	if w.out.Room() == nil {
-		w.dropped += w.out.Flush()
+		w.flush()
 	}
 	return w.out.Room()
 }
@@ -183,6 +192,6 @@ func (w *sender) put(frame []byte) {
 	w.out.Put(frame)
 	w.frames, w.bytes = w.frames+1, w.bytes+len(frame)+framing
 	if w.frames%batch == 0 {
-		w.dropped += w.out.Flush()
+		w.flush()
 	}
 }

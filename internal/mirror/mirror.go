@@ -66,6 +66,7 @@ type Config struct {
 	Proxies    []netip.Prefix // that are trusted to name their readers
 	Limits     api.Limits
 	Leases     Leases
+	Keeper     string // the socket of the keeper that takes caught-up streams
 	TLS        *tls.Config
 	Log        *slog.Logger
 	Registry   prometheus.Registerer
@@ -284,6 +285,9 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 	}
 	if !m.retired() {
 		c.NewsAge, c.Proved, c.KeepsUp = m.newsAge, m.newest.Load, m.keepsUp
+	}
+	if m.Keeper != "" {
+		defer park(ctx, m.Keeper, &c)()
 	}
 	return m.Leases.serveWith(ctx, c)
 }

@@ -8,17 +8,17 @@ import (
 	"encoding/binary"
 	"errors"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 const (
 	// Version changes with any message. A keeper outlasts an upgrade of its mirror only while this stays.
 	Version = 1
-	// MaxEvent fits, as one record, in the shortest segment that every host must take.
-	MaxEvent = 500
-	// MaxRecord bounds [Keys.Last].
-	MaxRecord = 1500
+	// MaxRecord bounds [Keys.Last]. It holds a whole seal of 120 members, which is often a new stream's last record.
+	MaxRecord = 8 << 10
 	// MaxMessage bounds them all.
-	MaxMessage = 2048
+	MaxMessage = MaxRecord + 256
 	// Network is the kind of socket, as package net names it.
 	Network = "unixpacket"
 )
@@ -32,23 +32,27 @@ type Message interface {
 // Hello begins a session, and ends the one before.
 type Hello struct {
 	Version uint32
-	Chain   [32]byte
+	Chain   spec.Hash
 	Silence time.Duration // after which the newest round is repeated
 }
 
 // A Welcome says where the log goes on.
 type Welcome struct {
 	Version uint32
-	Next    uint64 // the round that parked streams need, or 0 if there are none
+	Mark    Mark // of the newest entry, or zero if no stream is parked
 }
 
-// A Mark names all that a stream has been told, in terms that only the mirror needs to understand.
-type Mark [4]uint64
+// A Mark is all that a stream has been told, once it has had an entry.
+type Mark struct {
+	spec.StreamPosition
+	// Pieces is a hash of those that it has of an unfinished seal. A mirror that has lost its store may come
+	// back with another certificate for that seal.
+	Pieces spec.Hash
+}
 
 // An Entry is the log's next event. One with no event only says that the mirror keeps up.
 type Entry struct {
-	Round uint64 // that the event gives, or 0
-	Mark  Mark   // of a stream that has had the event
+	Mark  Mark // if its round is new, the event is that round's copy
 	Event []byte
 }
 
@@ -63,7 +67,7 @@ type Keys struct {
 // An Offer comes with a stream's socket.
 type Offer struct {
 	ID   uint64
-	Mark Mark // of an entry of this session
+	At   spec.StreamPosition // as after an entry of this session
 	Rank uint8
 	Keys
 }
@@ -78,10 +82,10 @@ type Answer struct {
 func (m *Hello) layout() (byte, []any, *[]byte)   { return 'H', []any{m}, nil }
 func (m *Welcome) layout() (byte, []any, *[]byte) { return 'W', []any{m}, nil }
 func (m *Answer) layout() (byte, []any, *[]byte)  { return 'A', []any{&m.ID, &m.Refused}, nil }
-func (m *Entry) layout() (byte, []any, *[]byte)   { return 'E', []any{&m.Round, m.Mark[:]}, &m.Event }
+func (m *Entry) layout() (byte, []any, *[]byte)   { return 'E', []any{&m.Mark}, &m.Event }
 
 func (m *Offer) layout() (byte, []any, *[]byte) {
-	return 'O', []any{&m.ID, m.Mark[:], &m.Rank, &m.Suite, m.Secret[:], &m.Records}, &m.Last
+	return 'O', []any{&m.ID, &m.At, &m.Rank, &m.Suite, m.Secret[:], &m.Records}, &m.Last
 }
 
 // Encode returns a message's bytes.

@@ -20,6 +20,7 @@ type Session struct {
 	Welcome
 	conn  *net.UnixConn
 	ended chan struct{}
+	turns chan struct{} // holds a token for each open offer
 
 	mu     sync.Mutex
 	lastID uint64
@@ -33,6 +34,7 @@ func Dial(ctx context.Context, path string, hello Hello) (*Session, error) {
 		return nil, err
 	}
 	s := &Session{conn: conn.(*net.UnixConn), ended: make(chan struct{}), open: map[uint64]chan bool{}}
+	s.turns = make(chan struct{}, mostOffers)
 	defer time.AfterFunc(patience, s.Close).Stop()
 	hello.Version = Version
 	err = s.send(&hello, nil)
@@ -62,8 +64,15 @@ func (s *Session) Append(e Entry) error {
 	return s.send(&e, nil)
 }
 
-// Offer passes a stream's socket to the keeper. Unless it was refused, its key must never be used again.
-func (s *Session) Offer(socket int, o Offer) (refused bool) {
+// Offer passes a stream's socket to the keeper, if its turn comes by some time.
+// Unless it was refused, its key must never be used again.
+func (s *Session) Offer(socket int, o Offer, by time.Time) (refused bool) {
+	select {
+	case s.turns <- struct{}{}:
+		defer func() { <-s.turns }()
+	case <-time.After(time.Until(by)):
+		return true
+	}
 	answer := make(chan bool, 1)
 	o.ID = s.expect(answer)
 	if o.ID == 0 {
@@ -76,11 +85,11 @@ func (s *Session) Offer(socket int, o Offer) (refused bool) {
 	return <-answer
 }
 
-// expect returns the ID for another offer, or 0 if none may be made.
+// expect returns the ID for another offer, or 0 if the session is over.
 func (s *Session) expect(answer chan bool) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open == nil || len(s.open) == mostOffers {
+	if s.open == nil {
 		return 0
 	}
 	s.lastID++

@@ -15,6 +15,9 @@ import (
 // Mirror runs the checks of a mirror.
 func Mirror(ctx context.Context, c mirror.Config) []Finding {
 	var f findings
+	if c.Keeper != "" {
+		f.keeperSocket(c.Keeper)
+	}
 	if len(c.Upstreams) == 0 {
 		f.add("upstreams", OK, "none, since the chain is retired")
 		f.mirrorFiles(c.Limits)

@@ -86,7 +86,7 @@ func edit(text, section string, settings map[string]any) string {
 		lines = append(lines, "["+section+"]")
 	}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		within := lines[:find(lines, heading+1, headingLine, "member", "mirror", "relay")]
+		within := lines[:find(lines, heading+1, headingLine, "member", "mirror", "relay", "keeper")]
 		first := find(within, heading, settingLine, name)
 		if first == len(within) {
 			first = find(within, heading, settingLine, "#"+name)

@@ -22,7 +22,7 @@ import (
 type Site struct {
 	// Root, if set, stands for "/". The server then belongs to the present user, and systemd is not told of it.
 	Root  string
-	Role  string // "member" or "mirror"
+	Role  string // "member", "mirror" or "keeper"
 	Draws bool   // it serves the chain for draws, and so has folders, ports and a unit of its own
 
 	uid, gid int
@@ -84,12 +84,16 @@ func (s *Site) HasShippedUnit() bool {
 
 // Grant lets the unit write in a folder outside its home, for one of its settings. The site must be prepared.
 func (s *Site) Grant(setting, dir string) error {
+	return s.Extend(setting, fmt.Sprintf("ReadWritePaths=%q", strings.ReplaceAll(dir, "%", "%%")))
+}
+
+// Extend adds a line to the unit, for one of its settings.
+func (s *Site) Extend(setting, line string) error {
 	additions := s.UnitPath() + ".d"
 	if err := os.MkdirAll(additions, 0o755); err != nil {
 		return err
 	}
-	text := fmt.Sprintf("[Service]\nReadWritePaths=%q\n", strings.ReplaceAll(dir, "%", "%%"))
-	return s.tellSystemd(filepath.Join(additions, setting+".conf"), text)
+	return s.tellSystemd(filepath.Join(additions, setting+".conf"), "[Service]\n"+line+"\n")
 }
 
 // UnitPath returns the path of its systemd unit.
