@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -128,13 +130,19 @@ func (r *run) admit() error {
 	return nil
 }
 
-// awaitAll returns once every client is parked, and has the round that was the newest a period ago.
+// awaitAll returns once every client is parked, and has the round that was the newest a period ago. Those that
+// will be phantoms need only some round, since the keeper's pace is too fast for their kernel.
 func (r *run) awaitAll(patience time.Duration) error {
+	progress := rate.Sometimes{Interval: 20 * time.Second}
 	for best, bestAt := 0, time.Now(); delay.Sleep(r.ctx, r.Period/4); {
 		round := r.Chain.RoundAt(time.Now().Add(-r.Period))
+		if r.Real > 0 {
+			round = 1
+		}
 		total, err := r.ask(question{From: round + 1, To: round, Patience: patience})
 		figures := r.Figures()
 		done := min(total.Current, int(figures["streams"]))
+		progress.Do(func() { fmt.Fprintf(r.out, "  %d keep up, and %.0f are parked\n", total.Current, figures["streams"]) })
 		switch {
 		case err != nil || done == r.Streams:
 			return err
@@ -242,7 +250,9 @@ func (r *run) measure(phase string) error {
 	fmt.Fprintf(r.out, "%s, %d rounds:\n  real clients: %v; %d copies missed, %d streams broken\n  %d visits ended, %d of them with no round\n",
 		phase, rounds, after.Lags.Times(), missed, broken, after.Visits-before.Visits, after.Refused-before.Refused)
 	if len(r.phantoms) > 0 {
-		fmt.Fprintf(r.out, "  phantoms: %v; %d copies not within their period\n", stamped.Times(), stamped[len(stamped)-1])
+		times := stamped.Times()
+		fmt.Fprintf(r.out, "  phantoms: first %v ms, p90 %v ms, %v; %d copies not within their period\n",
+			times.Min, times.P90, times, stamped[len(stamped)-1])
 	}
 	if phase == "death" {
 		return nil
