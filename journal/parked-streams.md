@@ -5,7 +5,7 @@ So the plan is to *park* a finished TLS stream: take it out of the kernel with `
 That is much to build, so a gate comes first: **a million streams must be swept in 350 ms on eight cores.** Figures are measured unless they are called calculated.
 
 **The gate is passed, but with no room.** Of 15 sweeps, 14 took 295 to 342 ms, and one 418. Lag p99 was 295, 367 and 312 ms in three runs.
-Nothing is parked in the product yet. `experiments/parked` has the sweep and the kernel program, for a keeper to start from.
+The sweep and the kernel program have since become [the keeper](keeper.md). The rig below is in the history, at `94e6d0d6`.
 
 ## What was known
 

@@ -51,8 +51,6 @@ func (k *keeper) admit(session uint64, o *handoff.Offer, c socket) (outcome stri
 	state, err := c.state()
 	client := state.remote.Addr()
 	switch {
-	case k.draining.Load():
-		return offerDraining
 	case !found:
 		return offerPosition
 	case err != nil:
@@ -67,6 +65,9 @@ func (k *keeper) admit(session uint64, o *handoff.Offer, c socket) (outcome stri
 	b, index := k.table.reserve(client, o.Rank)
 	if b == nil {
 		return offerFull
+	} else if k.draining.Load() { // only now, or the keeper could find its table empty and stop meanwhile
+		k.table.release(b, index, client)
+		return offerDraining
 	}
 	s := stream{
 		sealer: sealer, flow: flowOf(state.local, state.remote), size: uint8(client.BitLen() / 8),

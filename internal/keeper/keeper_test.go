@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -113,7 +114,7 @@ func (w *world) newClient(address string) *client {
 	c.segment, c.window, c.scale, c.stamps, c.roundTrip = 1400, 1<<16, 2, r.IntN(2) == 0, 20*time.Millisecond
 	c.keys.Secret[0], c.keys.Suite = byte(r.Uint32()), tls.TLS_AES_128_GCM_SHA256
 	c.cipher = chaintest.Must(cipher.NewGCM(chaintest.Must(aes.NewCipher(expand(c.keys.Secret, "key", 16)))))
-	if r.IntN(2) == 0 {
+	if w.t != nil && r.IntN(2) == 0 { // the benchmark has only the common suite
 		c.keys.Suite = tls.TLS_CHACHA20_POLY1305_SHA256
 		c.cipher = chaintest.Must(chacha20poly1305.New(expand(c.keys.Secret, "key", 32)))
 	}
@@ -365,6 +366,7 @@ func TestWhatCannotBeParkedIsRefusedUntouched(t *testing.T) {
 		"another suite":                      {func(c *client) { c.keys.Suite = tls.TLS_AES_256_GCM_SHA384 }, offerKeys},
 		"short segments":                     {func(c *client) { c.segment = 521 }, offerPath},
 		"another route":                      {func(c *client) { c.remote = netip.MustParseAddrPort("127.0.0.1:1") }, offerPath},
+		"a keeper that has stopped":          {func(c *client) { c.stop() }, offerDraining},
 		"a round that the log lacks":         {func(c *client) { c.at.Round++ }, offerPosition},
 		"an earlier session's position":      {func(c *client) { c.session++ }, offerPosition},
 	} {
@@ -469,16 +471,26 @@ func (d discard) Room() []byte { return d[:0] }
 func (discard) Put([]byte)     {}
 func (discard) Flush() int     { return 0 }
 
-// BenchmarkSweep leaves out the kernel's part. The streams fill no cache.
+func heap() float64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return float64(m.HeapAlloc)
+}
+
+// BenchmarkSweep leaves out the kernel's part. No cache holds its streams.
 func BenchmarkSweep(b *testing.B) {
 	const count = 100_000
 	w := &world{slots: make([]slot, 2*count), random: rand.New(rand.NewPCG(1, 0)), clients: map[flow]*client{}}
 	w.keeper = newKeeper(Config{Mbit: 1e6}, w, w.slots, []outlet{make(discard, 2048)})
 	w.session, _, _ = w.greet(&handoff.Hello{})
 	w.publish(119)
+	before := heap()
 	for i := range count {
 		w.park(fmt.Sprint("10.", i>>16, ".", i>>8&255, ".", i&255), 0)
+		clear(w.clients)
 	}
+	size := (heap() - before) / count
 	for b.Loop() {
 		w.publish(119)
 		w.pass(w.table.due(nil, w.log.Load(), 0))
@@ -487,4 +499,5 @@ func BenchmarkSweep(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/copy")
+	b.ReportMetric(size, "B/stream")
 }

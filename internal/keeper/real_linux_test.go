@@ -75,6 +75,9 @@ func (f *fated) reach() {
 	fmt.Println("reached")
 	if f.victim == 0 {
 		time.Sleep(2500 * time.Millisecond)
+		for _, err := f.quiet(); err == nil; _, err = f.quiet() { // until the mirror has lost patience
+			time.Sleep(10 * time.Millisecond)
+		}
 		return
 	} else if f.victim < 0 {
 		f.victim = os.Getpid()

@@ -103,6 +103,7 @@ func Run(ctx context.Context, c Config, out io.Writer) (err error) {
 
 func (r *run) admit() error {
 	_, empty := spent(r.keeper.Process.Pid)
+	var crowd []int
 	count := max((r.Streams+r.Churn*8+perWorker-1)/perWorker, min(len(r.CrowdCores), r.Streams))
 	for i := range count {
 		cmd := pinned(r.CrowdCores, append([]string{"nice"}, r.Worker...)...) // so that the beacon is on time
@@ -112,6 +113,7 @@ func (r *run) admit() error {
 		if err := r.Far.Start(cmd); err != nil {
 			return err
 		}
+		crowd = append(crowd, cmd.Process.Pid)
 		r.workers = append(r.workers, process{cmd, gob.NewEncoder(in), gob.NewDecoder(out)})
 		o := order{Identity: r.Identity, RoundZero: r.Chain.Due(1).Add(-r.Period), Period: r.Period, Real: r.Real}
 		o.First, o.Dialling = r.Streams*i/count, max(1, min(dialling, 250*len(r.ServerCores))/count)
@@ -124,9 +126,14 @@ func (r *run) admit() error {
 	if err := r.awaitAll(0); err != nil {
 		return err
 	}
-	_, full := spent(r.keeper.Process.Pid)
+	keeper, full := spent(r.keeper.Process.Pid)
+	mirror, _ := spent(r.mirror.Process.Pid)
+	clients, theirs := spent(crowd...)
 	fmt.Fprintf(r.out, "%d clients in %d processes were parked in %.1f s; bytes a stream: %d in the keeper, %d in the kernel\n",
 		r.Streams, count, time.Since(began).Seconds(), (full-empty)/r.Streams, tableBytes(r.keeper.Process.Pid)/r.places())
+	micros := 1e6 / float64(r.Streams)
+	fmt.Fprintf(r.out, "  µs of CPU for each so far: keeper %.0f, mirror %.0f, crowd %.0f, which also takes %d KB\n",
+		keeper*micros, mirror*micros, clients*micros, theirs/r.Streams/1000)
 	return nil
 }
 
