@@ -62,7 +62,7 @@ func (c *card) makeMaps(places int) (err error) {
 	return nil
 }
 
-// attach uses the first hook that works. Some drivers refuse XDP, and at tc an acknowledgement costs half as much again.
+// attach uses the first hook that works. Some drivers refuse XDP, and tc makes an acknowledgement half as dear again.
 func (c *card) attach(hooks ...hook) (failures error) {
 	for _, c.hook = range hooks {
 		program, err := loadFilter(c.hook, c.flows, c.array)

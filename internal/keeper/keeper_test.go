@@ -199,6 +199,12 @@ func (w *world) Flush() int {
 	return 0
 }
 
+func (w *world) delivered() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.order)
+}
+
 func (w *world) deliver(frame []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -453,13 +459,13 @@ func TestSweepsKeepToTheLinkAndRepairsToATenthOfIt(t *testing.T) {
 		}
 		w.publish(500)
 		pass(500 * time.Millisecond)
-		if sent := len(w.order) * frameSize; sent > bytesPerSecond/2+batch*1024 || sent < bytesPerSecond/3 {
+		if sent := w.delivered() * frameSize; sent > bytesPerSecond/2+batch*1024 || sent < bytesPerSecond/3 {
 			t.Errorf("%d bytes in half a second", sent)
 		}
 		pass(3 * time.Second)
-		before := len(w.order)
+		before := w.delivered()
 		pass(10 * time.Second)
-		if sent := (len(w.order) - before) * frameSize; sent > bytesPerSecond || sent < bytesPerSecond/2 {
+		if sent := (w.delivered() - before) * frameSize; sent > bytesPerSecond || sent < bytesPerSecond/2 {
 			t.Errorf("%d bytes of repairs in ten seconds", sent)
 		}
 	})

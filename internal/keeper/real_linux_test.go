@@ -350,3 +350,36 @@ func TestAConnectionFromAVanishedClientsPortGetsThrough(t *testing.T) {
 	r.awaitRounds(4, r.dial(conn.LocalAddr(), parked.Server4, func(*tls.Config) {}))
 	r.awaitParked(1)
 }
+
+// A held connection reads nothing while it is locked.
+type held struct {
+	net.Conn
+	sync.Mutex
+}
+
+func (h *held) Read(b []byte) (int, error) {
+	h.Lock()
+	defer h.Unlock()
+	return h.Conn.Read(b)
+}
+
+func TestAClientThatStopsReadingHoldsUpNobodyAndCatchesUp(t *testing.T) {
+	r := newRig(t)
+	r.startKeeper(hookXDP, "")
+	other, conn := r.follow(), new(held)
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(10, 0, 0, 2)}, Control: func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, 2048) })
+	}}
+	chaintest.Must(0, r.Far.Do(func() (err error) { conn.Conn, err = dialer.Dial("tcp", parked.Server4+":443"); return err }))
+	secure := tls.Client(conn, chaintest.Must(parked.Trusting(r.Identity)))
+	slow, _ := r.read(conn, func(in *parked.Reader) error { return in.Follow(secure, 0) })
+	r.awaitParked(2)
+	conn.Lock()
+	resume := sync.OnceFunc(conn.Unlock)
+	defer resume()
+	before := r.Figures()["repairs_total"]
+	apitest.Eventually(t, "its window is probed", func() bool { return r.Figures()["repairs_total"] >= before+3 })
+	r.awaitRounds(2, other)
+	resume()
+	r.awaitRounds(2, slow, other)
+}
