@@ -90,6 +90,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Datagram leases at a mirror](leases.md)
 - [A million clients on one machine](a-million-clients.md)
 - [Parked streams: the gate](parked-streams.md)
+- [Endless streams, which also bring seals](endless-streams.md), and why hearings lose nothing
 - [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)
 - [Nobody is trusted for a place in a list](pins-and-lists.md)
 - [One fetcher, which measures its link](one-fetcher.md) (version 3)

@@ -6,6 +6,8 @@ type Event struct {
 	Mirror int       `json:"mirror,omitempty"`
 	Round  uint64    `json:"round,omitempty"`
 
+	Endless bool `json:"endless,omitempty"` // the stream that spoke has no end
+
 	Leases bool `json:"leases,omitempty"` // the head named a port for leases, and the driver can send datagrams
 	Late   bool `json:"late,omitempty"`   // a copy came while the client's hearings need its streams
 }
@@ -24,7 +26,7 @@ const (
 	Spare EventKind = "spare"
 	// Connected says that a [Dial] is done, and that the driver has what it needs to ask for a stream at once.
 	Connected EventKind = "connected"
-	// Spoke says that a stream's head has come. It is sent once for each [Ask].
+	// Spoke says that a stream's head has come. It may be sent again until the first event, as a sign of progress.
 	Spoke EventKind = "spoke"
 	// Round says that a stream gave the next of its rounds, which verified or equals a copy that did.
 	Round EventKind = "round"
@@ -68,6 +70,7 @@ const (
 	Dial ActionKind = "dial"
 	// Ask requests a stream on that connection: Count events, starting at round From, at a Rank.
 	// The stream before it has had its last event. The driver may split it into several requests.
+	// If Count is over 1, it may open an endless stream instead, after which it is asked for no other.
 	Ask ActionKind = "ask"
 	// Close closes the connection, or abandons its handshake. Failed says that the mirror is to blame. The driver may
 	// finish a handshake for the next stream. If Surplus is set, it hangs up unless a read or a hearing waits for that.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -23,6 +24,7 @@ type step struct {
 // A link is what a driver knows of one connection.
 type link struct {
 	connected, spoke bool
+	endless          bool
 	next             uint64
 	left             int
 }
@@ -41,7 +43,7 @@ func drive(t *testing.T, config Config, length int, leases bool) (steps []step) 
 			switch l := links[a.Mirror]; {
 			case a.Kind == Dial && l == nil:
 				links[a.Mirror] = &link{}
-			case a.Kind == Ask && l != nil && l.connected && l.left == 0 && a.From <= next && a.Count > 0:
+			case a.Kind == Ask && l != nil && l.connected && l.left == 0 && !l.endless && a.From <= next && a.Count > 0:
 				*l = link{connected: true, next: a.From, left: a.Count}
 			case a.Kind == Close && l != nil:
 				delete(links, a.Mirror)
@@ -86,6 +88,9 @@ func drive(t *testing.T, config Config, length int, leases bool) (steps []step) 
 			event = Event{Kind: Tick}
 		case !l.spoke:
 			l.spoke, event = true, Event{Kind: Spoke, Mirror: mirror, Leases: leases && choice > 20}
+			if event.Endless = l.left > 1 && choice%2 == 0; event.Endless {
+				l.endless, l.left = true, math.MaxInt
+			}
 			ports[mirror] = ports[mirror] || event.Leases
 		case (halted && l.next == next) || choice < 25:
 			l.left, event = l.left-1, Event{Kind: Repeat, Mirror: mirror}

@@ -79,3 +79,45 @@ func TestAStreamGivesWayOnlyToThreeCopiesWhileTheClientIsOnTime(t *testing.T) {
 		}
 	}
 }
+
+// following returns a bench with an endless stream from each of two mirrors, and those in the order of their ranks.
+func following(seed uint32) (b *bench, first, second int) {
+	b = newBench(2, seed)
+	for _, mirror := range b.Ranked() {
+		b.at(0, Event{Kind: Spare, Mirror: mirror})
+		b.at(0, Event{Kind: Connected, Mirror: mirror})
+		b.at(0, Event{Kind: Spoke, Mirror: mirror, Endless: true})
+	}
+	return b, b.Ranked()[0], b.Ranked()[1]
+}
+
+func TestAnEndlessStreamIsKeptThroughItsMirrorsRestart(t *testing.T) {
+	for seed := range uint32(50) {
+		b, first, second := following(seed)
+		for round := uint64(1); round <= 47; round++ {
+			b.at(Millis(round)*2000, Event{Kind: Round, Mirror: first, Round: round})
+			b.at(Millis(round)*2000+250, Event{Kind: Repeat, Mirror: second})
+			if closed := len(b.done[Close]) > 0; closed != (round == 47) || len(b.done[Ask]) != 2 {
+				t.Fatalf("seed %d, round %d: %+v", seed, round, b.done)
+			}
+		}
+	}
+}
+
+func TestEndlessStreamsAreReplacedOnceWhenTheSecondKeepsLeading(t *testing.T) {
+	for seed := range uint32(50) {
+		b, first, second := following(seed)
+		for round, served := uint64(1), 2; round <= 300; round++ {
+			now := Millis(round) * 2000
+			b.at(now, Event{Kind: Round, Mirror: second, Round: round})
+			b.at(now, Event{Kind: Round, Mirror: first, Round: round})
+			for ; served < len(b.done[Dial]); served++ {
+				b.at(now, Event{Kind: Connected, Mirror: b.done[Dial][served].Mirror})
+				b.at(now, Event{Kind: Spoke, Mirror: b.done[Dial][served].Mirror, Endless: true})
+			}
+		}
+		if len(b.done[Dial]) != 4 || b.feeds[second].stream.rank != 0 || b.feeds[first].stream.rank != 1 {
+			t.Errorf("seed %d: %+v", seed, b.done[Ask])
+		}
+	}
+}

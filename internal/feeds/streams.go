@@ -6,6 +6,8 @@ const (
 
 	muteLimit Millis = 1000 // from a connection's first request to its head
 	mostSlack Millis = 2000
+	// An endless stream may lack the rounds of so long. That outlasts its mirror's restart.
+	mostBehind Millis = 90_000
 )
 
 // A stream is a connection to a mirror, and the requests for events that follow one another on it.
@@ -14,13 +16,15 @@ type stream struct {
 	askedAt  Millis // or Never, while it is being dialled
 	spokeAt  Millis // when the head of its last answer came, or Never
 	have     uint64 // the last round that it gave, or the one before the first that it was asked for
-	left     int    // events until its request ends
+	left     int    // events until its request ends, or until it is reviewed
 	rank     int    // that it named
 	gave     bool   // that request has brought a round
 	level    bool   // at its last event, it lacked no round that the client had
 	works    bool   // it has had an event
 	polls    bool   // it asks for one event at a time, which gets through a proxy that buffers
 	doubted  bool   // see doubt
+	endless  bool   // its request has no end, so another would cost a handshake
+	flows    bool   // an event has come long after a head, so nothing buffers it
 }
 
 func (s *stream) isDialling() bool { return s.askedAt == Never }
@@ -50,7 +54,10 @@ func (m *Machine) hearStream(f *feed, event Event) {
 		m.noteHandshake(f)
 		m.ask(f)
 	case Spoke:
-		s.spokeAt, s.deadline = m.now, m.now+m.silenceLimit(f)
+		s.spokeAt, s.deadline, s.endless = m.now, m.now+m.silenceLimit(f), event.Endless
+		if s.endless {
+			s.left = m.manyEvents()
+		}
 	case Round:
 		s.have, s.gave, s.doubted = event.Round, true, false
 		// A late round is followed at once by the next, which may come from rank 0 before this one does.
@@ -63,9 +70,12 @@ func (m *Machine) hearStream(f *feed, event Event) {
 	case Repeat:
 		// A request can be stuck though its mirror is well, as when a balancer has passed it to a machine that is
 		// behind. The next connection's requests are short, so a mirror that holds rounds back costs only one
-		// handshake.
+		// handshake. An endless stream is kept, or a mirror's restart would cost it a handshake for its whole crowd.
 		lacks := s.have+1 < m.newest || (s.have < m.newest && m.now-m.newestAt > 2*grace+f.slack)
-		if lacks && s.left > fewEvents {
+		if s.endless {
+			lacks = s.have+uint64(mostBehind/m.config.Period)+1 < m.newest
+		}
+		if lacks && (s.endless || s.left > fewEvents) {
 			m.drop(f)
 			return
 		}
@@ -83,17 +93,34 @@ func (m *Machine) hearStream(f *feed, event Event) {
 func (m *Machine) noteEvent(f *feed) {
 	s, soonest := f.stream, min(m.config.Period/2, 5000) // no honest repeat comes sooner after a request
 	// A head that came long before its event was not buffered. The one that was missed had only been slow.
-	if s.polls && m.now-s.spokeAt >= soonest {
+	s.flows = s.flows || m.now-s.spokeAt >= soonest
+	if s.polls && s.flows {
 		s.polls, m.polling = false, false
 	}
 	s.works, s.deadline = true, m.now+m.silenceLimit(f)
 	s.left--
-	if s.left == 0 && s.gave {
+	if s.left == 0 && s.endless {
+		m.review(f)
+	} else if s.left == 0 && s.gave {
 		m.ask(f)
 	} else if s.left == 0 { // a flood of repeats must not keep the client asking
 		s.deadline = s.askedAt + soonest
 	}
 }
+
+// review replaces an endless stream that should gain or lose rank 0. No other change of rank is worth a handshake.
+// Where places are short a new stream would come last, so nothing is replaced.
+func (m *Machine) review(f *feed) {
+	s := f.stream
+	s.left = m.manyEvents()
+	if s.level && (s.rank == 0) != (m.rank(f) == 0) && !m.isCramped() {
+		m.close(f, false)
+		m.dial(f)
+	}
+}
+
+// manyEvents differs each time, so that a crowd does not ask again all at once.
+func (m *Machine) manyEvents() int { return mostEvents - int(m.below(mostEvents/2)) }
 
 // ask sends a stream's next request.
 func (m *Machine) ask(f *feed) {
@@ -104,8 +131,7 @@ func (m *Machine) ask(f *feed) {
 	case s.polls:
 		s.left = 1
 	case s.level && (s.rank < kept || !m.isCramped()):
-		// The lengths differ, so that a crowd does not ask again all at once.
-		s.left = mostEvents - int(m.below(mostEvents/2))
+		s.left = m.manyEvents()
 	default:
 		s.left = fewEvents
 	}
@@ -120,7 +146,7 @@ func (m *Machine) ask(f *feed) {
 // is broken, unless one is all that the client has left.
 func (m *Machine) doubt(f *feed) {
 	s := f.stream
-	if s.doubted || s.left == 1 || m.now < m.dueAt {
+	if s.doubted || (s.left == 1 && !s.endless) || m.now < m.dueAt {
 		return
 	}
 	alone := m.count(func(other *feed) bool { return other != f && other.works() && other.holdsRank() }) == 0
@@ -172,7 +198,8 @@ func (m *Machine) dropSilent() {
 		case s.left == 0:
 			m.ask(f)
 		default:
-			m.polling = m.polling || s.spokeAt == Never
+			// The seals with which an endless stream begins can push its head through a proxy's buffer.
+			m.polling = m.polling || s.spokeAt == Never || (s.endless && !s.flows)
 			m.drop(f)
 		}
 	}

@@ -32,6 +32,8 @@ type world struct {
 	behind  int      // how many honest sources may miss the handover
 	onTime  bool     // whether it begins on time
 	frozen  bool     // whether its wall clock may stand still, in which case one honest source is prompt and up to date
+	streams bool     // whether each source has an endless stream, whose repeats may outlast the source
+	hurried bool     // whether it goes on without K, in which case one honest source is prompt and up to date
 }
 
 var worlds = map[string]world{
@@ -39,6 +41,8 @@ var worlds = map[string]world{
 	"on-time mirror": {role: Role{Pinned: []string{"honest 0"}}, honest: 2, thieves: []string{"x", "y"}, behind: 2, onTime: true},
 	"frozen mirror":  {honest: 2, thieves: []string{"x", "y", "z"}, behind: 1, onTime: true, frozen: true},
 	"member":         {role: Role{K: 3, TakesSides: true}, honest: 3, thieves: []string{"x", "y", "y"}, naming: true},
+	"late watcher":   {honest: 2, thieves: []string{"x", "y", "z"}, naming: true, behind: 1, streams: true, hurried: true},
+	"strict watcher": {honest: 3, thieves: []string{"x", "y"}, naming: true, streams: true},
 	"member, and one behind": {
 		role: Role{K: 3, TakesSides: true}, honest: 3, thieves: []string{"x"}, naming: true, behind: 1,
 	},
@@ -53,6 +57,8 @@ var flaws = map[string]string{
 	"nobody is waited for":             "frozen mirror",
 	"a proved handover is ignored":     "frozen mirror",
 	"an earlier hearing counts":        "member",
+	"a repeat answers a hearing":       "late watcher",
+	"a repeat confirms":                "strict watcher",
 	"names are counted":                "member",
 	"K is f":                           "member, and one behind",
 }
@@ -98,6 +104,9 @@ func forges(w world, flaw string, seed uint64) (bool, []string) {
 		p.m.OnTimeUntil(p.now.Wall.Add(time.Hour))
 	}
 	steps := []func(){p.begin, p.move, p.move, p.move, p.move, p.move, p.pass, p.retire, p.offer}
+	if w.streams {
+		steps = append(steps, p.stream, p.stream, p.stream)
+	}
 	for range 60 {
 		steps[p.random.IntN(len(steps))]()
 		if p.takes() {
@@ -144,8 +153,22 @@ func (p *play) offer() {
 	if p.flaw == "an earlier hearing counts" {
 		p.claim.Hearing = 1
 	}
-	p.claim.Hurried = p.flaw == "a late verifier is hurried"
+	p.claim.Hurried = p.hurried || p.flaw == "a late verifier is hurried"
 	p.note("offered", p.claim.Fact.Topic)
+}
+
+// stream has an event come on some source's endless stream. That is a seal, or a repeat from before the handover.
+func (p *play) stream() {
+	source, hearing := p.random.IntN(len(p.names)), p.m.Next()-1
+	switch name, isSeal := p.names[source], p.retired && p.random.IntN(4) == 0; {
+	case isSeal && source >= p.honest:
+		p.m.Prove(name, forgedBlock)
+	case isSeal && p.knows[source]:
+		p.m.Prove(name, trueBlock)
+	case p.flaw == "a repeat answers a hearing" || p.flaw == "a repeat confirms":
+		p.m.Answer(hearing, name, retiredID)
+	}
+	p.note("an event from", p.names[source])
 }
 
 // pass lets time go by. A source that must be prompt answers first.
@@ -159,7 +182,9 @@ func (p *play) pass() {
 	p.note("time passes")
 }
 
-func (p *play) isPrompt(r *request) bool { return p.frozen && r.source == slices.Index(p.knows, true) }
+func (p *play) isPrompt(r *request) bool {
+	return (p.frozen || p.hurried) && r.source == slices.Index(p.knows, true)
+}
 
 func (p *play) move() {
 	if len(p.open) > 0 {

@@ -10,7 +10,7 @@ import { Chain, Client, TallyglassError } from "tallyglass";
 import { openStream } from "../dist/client/http.js";
 import { knownBug } from "./known.js";
 import { lineageOf } from "./lineage.js";
-import { copyOf, GREETING, responseOf, streamOf, tick } from "./stream.js";
+import { copyOf, GREETING, piecesOf, responseOf, streamOf, tick } from "./stream.js";
 import { chainNamed, text, vectors } from "./vectors.js";
 
 const chain = chainNamed("n4");
@@ -19,6 +19,7 @@ const certificate = seal.epochs[0].slice(seal.pin.length, seal.pin.length + seal
 // Each block begins with the hash of certificates that the pin before it has.
 const chained = seal.epochs[0].slice(0, 464) + seal.pin.slice(464, 528) + seal.epochs[0].slice(528);
 const sealOf = (epoch) => chained.slice(0, 64) + epoch.toString(16).padStart(16, "0") + chained.slice(80);
+const sealAtHeight = (height) => ({ ...seal, epochs: [sealOf(height - 1)] });
 const parse = (body) => JSON.parse(Buffer.from(body));
 const [opening, FORGED] = ["00".repeat(48), "ff".repeat(48)];
 const verify = mock.method(chain, "verifyRound", (body) => {
@@ -26,6 +27,11 @@ const verify = mock.method(chain, "verifyRound", (body) => {
   return parse(body);
 }).mock;
 mock.method(chain, "verifySeal", parse);
+const verifyStreamed = mock.method(chain, "verifyBinarySeal", (bytes) => {
+  const [text, end] = [Buffer.from(bytes).toString("hex"), chained.length + seal.pin.length];
+  if (text.slice(end) !== seal.evidence) throw new TallyglassError("invalid", "its seal is forged");
+  return { epochs: [text.slice(0, chained.length)], pin: text.slice(chained.length, end), evidence: text.slice(end) };
+}).mock;
 mock.method(chain, "prepareRound", () => {});
 // The vectors' blocks have one round each. Those of a real chain have thirty.
 const BLOCK = 30;
@@ -63,6 +69,7 @@ async function run(promise) {
  * round lag(server, round) ms after it is due, and gives it to any rank but the first byRank ms later, as a crowded one does.
  * It says nothing while
  * silent(server) is true, and takes slow ms over a read. hostile(server, from, count) may give a stream's text in its place.
+ * Endless streams bring sealAt(server, height, trueSeal), and name committeeAt(server). Servers that are `sealless` have none.
  */
 function network({ servers = 4, lag = () => 20, silent = () => false, slow = 0, hostile, skew = 0, ...options } = {}) {
   const [requests, hosts, failures] = [[], [], []];
@@ -89,11 +96,19 @@ function network({ servers = 4, lag = () => 20, silent = () => false, slow = 0, 
     }
     if (kind === "epochs") return Response.json({ ...seal, epochs: [sealOf(Number(name))] });
     if (kind === "tiles") return new Response("{}", { status: 503 });
+    if (kind === "stream" && options.sealless && searchParams.has("seals")) {
+      requests.at(-1).kind = "refused";
+      return new Response("{}", { status: 400 });
+    }
     if (kind === "stream") {
       const roundOf = (round) => has(round) && !silent(server) && textOf(round);
-      const honest = streamOf(searchParams, chain.period, roundOf, () => tick(signal).then(speak));
+      const honest = streamOf(searchParams, chain.period, roundOf, () => tick(signal).then(speak), {
+        rounds: BLOCK,
+        seal: (height) => (options.sealAt ?? ((_, __, given) => given))(server, height, sealAtHeight(height)),
+        committee: () => options.committeeAt?.(server) ?? chain.lineage.newest.hash,
+      });
       return responseOf(
-        hostile?.(server, Number(searchParams.get("from")), Number(searchParams.get("count"))) ?? honest,
+        hostile?.(server, Number(searchParams.get("from")), Number(searchParams.get("count") ?? Infinity)) ?? honest,
         signal,
       );
     }
@@ -130,9 +145,170 @@ async function watch(through, conditions) {
 
 const atMost = (lags, limit) => assert.ok(Math.max(...lags.flat()) <= limit, lags.join());
 
-test("a watcher has a first and a second stream, checks each round once, and fetches seals a block ahead", async () => {
+test("a watcher makes no request once it has a stream from each server, and checks each seal once", async () => {
+  [verify, verifyStreamed].forEach((checks) => checks.resetCalls());
+  const { lags, of, requests, failures } = await watch(4 * BLOCK + 5, { servers: 3, confirmations: "majority" });
+  atMost(lags, 30);
+  assert.deepEqual(
+    of("stream").map(({ rank }) => rank),
+    [0, 1, 2],
+  );
+  assert.deepEqual(
+    [requests.filter(({ at }) => at > of("stream")[2].at), of("epochs"), of("rounds"), failures],
+    [[], [], [], []],
+  );
+  assert.deepEqual([verify.callCount(), verifyStreamed.callCount()], [4 * BLOCK + 5, 5 + 2]);
+});
+
+test("a stream that repeats itself is kept while it lacks rounds, and is first again when it has made up for them", async () => {
+  const back = +chain.due(45);
+  const lag = (server, round) => (server === 0 && round >= 5 ? Math.max(20, back - chain.due(round)) : 20);
   verify.resetCalls();
-  const { lags, of, open, requests, failures } = await watch(62, { servers: 2 });
+  const { lags, of, failures } = await watch(50, { servers: 2, lag });
+  atMost(lags, 180);
+  atMost(lags.slice(47), 30);
+  assert.deepEqual(
+    [of("stream").filter(({ server }) => server === 0).length, verify.callCount(), failures],
+    [1, 50, []],
+  );
+});
+
+test("a stream that has lacked rounds for a minute and a half is replaced", async () => {
+  const { of, lags } = await watch(60, {
+    servers: 2,
+    lag: (server, round) => (server === 0 && round >= 5 ? Infinity : 20),
+  });
+  const [, again] = of("stream").filter(({ server }) => server === 0);
+  assert.ok(again.at > chain.due(50));
+  atMost(lags, 180);
+});
+
+test("a stale stream does not keep a round back when the other dies", async () => {
+  const lag = (_, round) => (round < 5 ? 20 : Infinity);
+  const [{ fetch: stuck }, { fetch: well, urls }] = [network({ lag }), network({ servers: 2 })];
+  let passed = false;
+  const fetch = async (address, init) => {
+    const dies = new AbortController();
+    if (address.startsWith(urls[1])) {
+      setTimeout(() => dies.abort(), chain.due(12) - Date.now());
+      if (since(12)) throw new TypeError("fetch failed");
+      return well(address, { signal: AbortSignal.any([init.signal, dies.signal]) });
+    }
+    if (passed || !address.includes("/stream")) return well(address, init);
+    passed = true;
+    return stuck(address, init);
+  };
+  atMost(await run(follow(new Client(chain, urls, { fetch, pinned: urls[0] }), 16)), 1000);
+});
+
+test("a repeat answers no hearing, so a watcher that a halt has made late asks every server", async () => {
+  const end = +chain.due(150);
+  const lag = (_, round) => (round <= 3 ? 20 : Math.max(20, end - chain.due(round)));
+  const { fetch: send, urls } = network({ servers: 3, lag });
+  // The streams go on repeating themselves, but nothing is behind them that could answer.
+  const asked = new Set();
+  const fetch = async (address, init) => {
+    if (!since(10) || address.includes("/stream")) return send(address, init);
+    if (address.includes("/lineage") && Date.now() > end - 60_000) asked.add(new URL(address).hostname);
+    throw new TypeError("fetch failed");
+  };
+  const watching = follow(new Client(chain, urls, { fetch }), 4);
+  await run(pause(end - 10 - Date.now()));
+  assert.equal(asked.size, 3);
+  await run(watching);
+});
+
+test("a server's lineage is asked for only while its head names an unknown committee", async (t) => {
+  const { committees } = chain.lineage;
+  t.after(() => committees.splice(1));
+  const [next, never] = ["ab".repeat(32), "cd".repeat(32)];
+  const committeeAt = (server) => (since(20) ? [next, next, never][server] : undefined);
+  const { fetch: send, urls, of } = network({ servers: 3, committeeAt });
+  const fetch = (address, init) => {
+    const teaches = since(20) && address.includes("/lineage") && committees.length === 1;
+    if (teaches) committees.push({ ...committees[0], hash: next, number: 1, since: 1e6 });
+    return send(address, init);
+  };
+  atMost(await run(follow(new Client(chain, urls, { fetch }), 140)), 30);
+  const asked = of("lineage").filter(({ at }) => at >= chain.due(20));
+  assert.ok(asked[0].at <= chain.due(20 + BLOCK), "the news waited for over a block");
+  atMost([asked.filter(({ server }) => server < 2).length], 1);
+  const ofLiar = asked.filter(({ server }) => server === 2).length;
+  assert.ok(ofLiar >= 4 && ofLiar <= 16, `${ofLiar} requests in four minutes`);
+});
+
+test("a watcher that is on time stops before a block of which a second server streams another seal", async (t) => {
+  // The tests share a chain, which must not stay stopped.
+  const stop = t.mock.method(chain.lineage, "stop", () => {});
+  t.mock.method(chain.lineage, "throwIfConflict", () => {
+    if (stop.mock.callCount() > 0) throw new TallyglassError("conflict", "two blocks");
+  });
+  const pin = seal.pin.slice(0, 208) + "ab".repeat(32) + seal.pin.slice(272);
+  const sealAt = (server, height, given) => (server === 1 && height === 5 ? { ...given, pin } : given);
+  await assert.rejects(watch(5 * BLOCK, { servers: 2, sealAt }), { code: "conflict" });
+  assert.ok(stop.mock.callCount() > 0 && !since(3 * BLOCK));
+});
+
+const withOtherCertificates = (given) => ({
+  ...given,
+  pin: seal.pin.slice(0, 464) + "ab".repeat(32) + seal.pin.slice(528),
+  epochs: [given.epochs[0].replace(certificate, "ab".repeat(certificate.length / 2))],
+});
+
+test("a watcher gives no certificate of a streamed seal that a resume has replaced", async () => {
+  // The second block's seal is the newest until just before that block. By then the server holds the true one.
+  const sealAt = (_, height, given) =>
+    height === 1 || since(BLOCK - 1) ? given : height === 2 ? withOtherCertificates(given) : undefined;
+  atMost((await watch(BLOCK + 3, { servers: 1, sealAt })).lags, 30);
+});
+
+test("nor if the server that streamed it hides the resume, or keeps the next seal back", async () => {
+  for (const hides of [true, false]) {
+    const from = chain.roundAt(Date.now());
+    const replaced = Math.ceil(from / BLOCK) + 2;
+    const sealAt = (server, height, given) =>
+      server > 0 || height < replaced ? given : height === replaced ? withOtherCertificates(given) : hides && given;
+    await run(follow(network({ servers: 2, sealAt }).client, replaced * BLOCK, { from }));
+  }
+});
+
+test("a server that withholds its seals delays no round, and costs requests only when it is alone", async () => {
+  const beside = await watch(2 * BLOCK + 2, { servers: 2, sealAt: (server, _, given) => server > 0 && given });
+  atMost(beside.lags, 30);
+  assert.deepEqual(
+    beside.of("epochs").filter(({ at }) => at > chain.due(2)),
+    [],
+  );
+  const { client, of } = network({ servers: 1, sealAt: () => undefined });
+  await run(follow(client, 4 * BLOCK, { from: 2 * BLOCK + 3 }));
+  assert.equal(of("epochs").length, 3);
+});
+
+test("a server that streams a forged seal is found out, and delays nothing", async () => {
+  const sealAt = (server, height, given) =>
+    server === 0 && height === 4 ? { ...withOtherCertificates(given), evidence: "00" } : given;
+  const { lags, failures } = await watch(BLOCK + 5, { servers: 2, sealAt });
+  atMost(lags, 180);
+  assert.equal(failures[0].message, "its seal is forged");
+});
+
+test("a watcher is on time behind a proxy whose buffer only the seals fill", async () => {
+  const { fetch: send, urls } = network({ servers: 1 });
+  const fetch = async (address, init) => {
+    const { body } = await send(address, init);
+    async function* buffered(held = "") {
+      for await (const piece of body) if ((held += Buffer.from(piece)).length > 2000) (yield held, (held = ""));
+      yield held;
+    }
+    return responseOf(buffered(), init.signal);
+  };
+  atMost((await run(follow(new Client(chain, urls, { fetch }), 12))).slice(5), 30);
+});
+
+test("without endless streams, a watcher has two, checks each round once, and fetches seals a block ahead", async () => {
+  verify.resetCalls();
+  const { lags, of, open, requests, failures } = await watch(62, { servers: 2, sealless: true });
+  assert.equal(of("refused").length, 2);
   atMost(lags, 30);
   assert.deepEqual(new Set(of("stream").map(({ server, rank }) => `${server} ${rank}`)), new Set(["0 0", "1 1"]));
   assert.ok(of("stream").length <= 10 && of("rounds").length === 0, `${requests.length} requests`);
@@ -145,7 +321,7 @@ test("a watcher has a first and a second stream, checks each round once, and fet
 });
 
 test("a watcher gives no certificate that a resume has replaced, though no round is late", async () => {
-  const net = network({ servers: 1 });
+  const net = network({ servers: 1, sealless: true });
   const pin = seal.pin.slice(0, 464) + "ab".repeat(32) + seal.pin.slice(528);
   const replaced = { ...seal, pin, epochs: [sealOf(1).replace(certificate, "ab".repeat(certificate.length / 2))] };
   const fetch = async (address, options) => {
@@ -161,7 +337,7 @@ test("a watcher gives no certificate that a resume has replaced, though no round
 
 /** A client of a mirror whose reads take 400 ms, and of one whose answers pass through `change`. */
 function besideLiar(change) {
-  const net = network({ servers: 2 });
+  const net = network({ servers: 2, sealless: true });
   const fetch = async (address, options) => {
     if (address.startsWith(net.urls[1])) return change(address, await net.fetch(address, options));
     if (/epochs|rounds/.test(address)) await pause(400);
@@ -193,8 +369,20 @@ test("a mirror that feigns a stall just before each block delays no round", asyn
   atMost((await run(follow(client, 4 * BLOCK))).slice(3), 250);
 });
 
-test("a handover that is to come delays no round, though a server is silent", async (t) => {
-  const { client, of } = network({ servers: 4, silent: (server) => server === 3 });
+test("a handover that is to come delays no round and costs no request, though a server is silent", async (t) => {
+  const { client, requests } = network({ servers: 4, silent: (server) => server === 3 });
+  const { committees } = chain.lineage;
+  t.after(() => committees.splice(1));
+  const each = (round) => round === 40 && committees.push({ ...committees[0], number: 1, since: 1e6 });
+  atMost((await run(follow(client, 100, { each }))).slice(2), 250);
+  assert.deepEqual(
+    requests.filter(({ server, at }) => server < 3 && at > chain.due(40)),
+    [],
+  );
+});
+
+test("without endless streams, a handover that is to come delays no round, though a server is silent", async (t) => {
+  const { client, of } = network({ servers: 4, silent: (server) => server === 3, sealless: true });
   const { committees } = chain.lineage;
   t.after(() => committees.splice(1));
   const each = (round) => round === 40 && committees.push({ ...committees[0], number: 1, since: 1e6 });
@@ -894,6 +1082,9 @@ const floods = {
   "an endless line": () => "data: 0000".repeat(100),
   "empty lines": () => "\n".repeat(1000),
   heads: () => GREETING.repeat(10),
+  "one piece of a seal": () => `event: seal\ndata: 1 0 2 ${"A".repeat(448)}\n\n`.repeat(3),
+  "pieces out of order": () => "event: seal\ndata: 1 1 2 AAAA\n\n",
+  "one seal": () => piecesOf(1, sealAtHeight(1)).join(""),
   heartbeats: () => ":\n\n",
   "an old round": () => event(1),
   "a later round": (from) => event(from + 1),
@@ -918,11 +1109,11 @@ test("a caller that keeps the thread for seconds costs the client no stream", as
   const each = (round) => round === 4 && mock.timers.setTime(Date.now() + 9000);
   const lags = await run(follow(client, 12, { each }));
   atMost(lags.slice(9), 30);
-  assert.deepEqual([failures, of("stream").length], [[], 4]);
+  assert.deepEqual([failures, of("stream").length], [[], 2]);
 });
 
-test("a crowd does not fetch its next seal at the moment of a round", async () => {
-  const nets = Array.from({ length: 8 }, () => network({ servers: 1 }));
+test("without endless streams, a crowd does not fetch its next seal at the moment of a round", async () => {
+  const nets = Array.from({ length: 8 }, () => network({ servers: 1, sealless: true }));
   await run(Promise.all(nets.map(({ client }) => follow(client, 61))));
   const times = nets.map(({ of }) => of("epochs").find(({ name }) => name === "2").at);
   assert.ok(new Set(times.map((at) => chain.roundAt(at))).size >= 4);
@@ -935,8 +1126,7 @@ test("callers share the streams, which close soon after the last has left", asyn
     for (let round = 2; round <= 6; round++) await client.wait(round).then(() => pause(1500));
   };
   await run(Promise.all([oneByOne(), follow(client, 3), ...Array.from({ length: 50 }, () => client.wait(5))]));
-  // Each of the two connections has a short request, and then a long one.
-  assert.deepEqual([of("stream").length, of("rounds").length], [4, 0]);
+  assert.deepEqual([of("stream").length, of("rounds").length], [2, 0]);
   assert.ok(!of("stream").some(({ beside }) => beside));
   await run(pause(600));
   assert.deepEqual(open(), []);
@@ -1080,7 +1270,7 @@ test("a watcher whose dials take seconds is soon on time", async () => {
 test("the first round on a slow link takes only its round trips", async () => {
   const start = Date.now();
   await run(farAway(1000, 6).wait(2));
-  atMost([Date.now() - start], 6100); // TCP, TLS, the lineage, two seals and the stream
+  atMost([Date.now() - start], 4100); // TCP, TLS, the lineage and the stream
 });
 
 test("reads of the past do not cost the streams their seals", async () => {
@@ -1089,7 +1279,7 @@ test("reads of the past do not cost the streams their seals", async () => {
   const from = client.roundAt();
   const readPast = () => Promise.all(Array.from({ length: 70 }, (_, block) => client.get(block * BLOCK + 1)));
   await run(follow(client, from + 3, { from, each: (round) => round === from && readPast() }));
-  assert.equal(of("epochs").length, 72);
+  assert.equal(of("epochs").length, 70);
 });
 
 test("an aborted stream is closed, even after a garbage collection", { timeout: 60_000 }, async (t) => {

@@ -16,7 +16,7 @@ import { PATIENCE } from "./hearing.js";
 import { Hearings, range } from "./hearings.js";
 import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
 import { pinIn } from "./pins.js";
-import { isServers, type Query, withoutNotYet } from "./reads.js";
+import { falseIfServers, isServers, type Query, withoutNotYet } from "./reads.js";
 import { Registry, type Waiting } from "./registry.js";
 import { Seals } from "./seals.js";
 import { type ClientOptions, type Get, Servers } from "./servers.js";
@@ -669,9 +669,4 @@ export class Client {
     this.#streams.noteExists(round.round);
     return round;
   }
-}
-
-function falseIfServers(error: unknown): false {
-  if (!isServers(error)) throw error;
-  return false;
 }

@@ -4,8 +4,15 @@ import { malformed, TallyglassError } from "../errors.js";
 /** Gives the next piece of an answer, or nothing at its end. */
 export type Pieces = () => Promise<Uint8Array | undefined>;
 
-/** Is told the newest height that a mirror says it has sealed. */
-export type OnHead = (sealed: number) => void;
+/** What a stream is read with. */
+export interface Reading {
+  /** How many copies it must have, which is Infinity if it has no end. */
+  count: number;
+  /** How many characters of seals may come between two of them. */
+  room?: number;
+  /** Takes a named event. No other is read meanwhile. */
+  onNamed(name: string, data: string): void | Promise<void>;
+}
 
 /** All of a round that its seal does not give. A mirror that has no round to repeat sends round 0. */
 export interface Copy {
@@ -13,16 +20,16 @@ export interface Copy {
   opening: string;
 }
 
-/** The most characters from one copy to the next. That bounds what a flood of anything else can cost. */
+/** The most characters from one copy to the next, beside seals. That bounds what a flood of anything else can cost. */
 const MAX_GAP = 16 << 10;
 
 /**
- * Returns once the first line of a stream has come, with its copies, of which there must be `count`. The answer's head
- * alone proves nothing, since some proxies pass it on and hold the rest back. The last copy is given only when the answer
- * has ended, so the connection is free by then.
+ * Returns once the first line of a stream has come, with its copies. The answer's head alone proves nothing, since some
+ * proxies pass it on and hold the rest back. The last copy is given only when the answer has ended, so the connection is
+ * free by then.
  */
-export async function readCopies(pieces: Pieces, count: number, onHead?: OnHead): Promise<AsyncIterable<Copy>> {
-  const events = new EventReader(pieces, onHead);
+export async function readCopies(pieces: Pieces, { count, room, onNamed }: Reading): Promise<AsyncIterable<Copy>> {
+  const events = new EventReader(pieces, onNamed, room);
   await events.begin();
   return (async function* () {
     for (let left = count; left > 0; left--) {
@@ -56,7 +63,8 @@ export class EventReader {
 
   constructor(
     readonly read: Pieces,
-    readonly onHead?: OnHead,
+    readonly onNamed?: Reading["onNamed"],
+    readonly room = 0,
   ) {}
 
   /** Returns once a line has come, or the stream has ended. */
@@ -64,16 +72,13 @@ export class EventReader {
     while (!this.#text.includes("\n") && (await this.#fill()));
   }
 
-  /**
-   * The next message or empty comment, or nothing at the end of the stream. It returns no named event. The only one
-   * that mirrors send is the head.
-   */
+  /** The next message or empty comment, or nothing at the end of the stream. It returns no named event. */
   async next(): Promise<Event | undefined> {
-    for (let [size, data, name, isBeat] = [0, [] as string[], "", false]; ;) {
+    for (let [size, began, room, data, name, isBeat] = [0, 0, this.room, [] as string[], "", false]; ;) {
       const line = await this.#line();
       if (line === undefined) return undefined;
       size += line.length + 1;
-      if (size > MAX_GAP) throw tooLong();
+      if (size > MAX_GAP || room < 0) throw tooLong();
       const [, field, value] = /^([^:]*):? ?(.*)$/s.exec(line)!;
       if (field === "data") data.push(value);
       else if (field === "event") name = value;
@@ -82,8 +87,9 @@ export class EventReader {
       else if (data.length > 0 && ["", "message"].includes(name)) return { id: this.#id, data: data.join("\n") };
       else if (data.length === 0 && isBeat) return { id: this.#id };
       else {
-        if (name === "head") this.onHead?.(parseInt(data[0], 10));
-        [data, name, isBeat] = [[], "", false];
+        if (data.length > 0) await this.onNamed?.(name, data.join("\n"));
+        if (name === "seal") [room, size] = [room - (size - began), began];
+        [began, data, name, isBeat] = [size, [], "", false];
       }
     }
   }
@@ -110,4 +116,4 @@ export class EventReader {
   }
 }
 
-const tooLong = () => malformed(`its stream has no copy in ${MAX_GAP} characters`);
+const tooLong = () => malformed("its stream goes on for too long without a copy");

@@ -16,6 +16,7 @@ const MOST_EVENTS = 30;
 const FEW_EVENTS = 3;
 const MUTE_LIMIT = 1000;
 const MOST_SLACK = 2000;
+const MOST_BEHIND = 90_000;
 
 const KEPT = 2;
 const QUICK_DIAL = 2500;
@@ -51,7 +52,8 @@ export interface Config {
 export type Event =
   | { kind: "want"; round: number }
   | { kind: "tick" }
-  | { kind: "spare" | "connected" | "spoke" | "repeat" | "failed"; mirror: number }
+  | { kind: "spare" | "connected" | "repeat" | "failed"; mirror: number }
+  | { kind: "spoke"; mirror: number; endless?: boolean }
   | { kind: "round" | "fetched"; mirror: number; round: number };
 
 /** Something that a machine has its driver do. */
@@ -91,6 +93,8 @@ class Stream {
   level = false;
   works = false;
   doubted = false;
+  endless = false;
+  flows = false;
 
   constructor(
     public deadline: number,
@@ -350,7 +354,8 @@ export class Machine {
       this.#noteHandshake(f);
       this.#ask(f, s);
     } else if (event.kind === "spoke") {
-      [s.spokeAt, s.deadline] = [this.#now, this.#now + this.#silenceLimit(f)];
+      [s.spokeAt, s.deadline, s.endless] = [this.#now, this.#now + this.#silenceLimit(f), !!event.endless];
+      if (s.endless) s.left = this.#manyEvents();
     } else if (event.kind === "round") {
       [s.have, s.gave, s.doubted] = [event.round, true, false];
       s.level = s.have >= this.#newest || (s.have + 1 === this.#newest && this.#now - this.#newestAt < GRACE);
@@ -360,7 +365,8 @@ export class Machine {
     } else if (event.kind === "repeat") {
       const hadTime = this.#now - this.#newestAt > 2 * GRACE + f.slack;
       const lacks = s.have + 1 < this.#newest || (s.have < this.#newest && hadTime);
-      if (lacks && s.left > FEW_EVENTS) return this.#drop(f);
+      const isFarBehind = s.have + divide(MOST_BEHIND, this.#config.period) + 1 < this.#newest;
+      if (s.endless ? isFarBehind : lacks && s.left > FEW_EVENTS) return this.#drop(f);
       s.level = s.have === this.#newest;
       this.#doubt(f, s);
       this.#noteEvent(f, s);
@@ -372,11 +378,24 @@ export class Machine {
 
   #noteEvent(f: Feed, s: Stream): void {
     const soonest = Math.min(divide(this.#config.period, 2), 5000);
-    if (s.polls && this.#now - s.spokeAt >= soonest) s.polls = this.#polling = false;
+    s.flows ||= this.#now - s.spokeAt >= soonest;
+    if (s.polls && s.flows) s.polls = this.#polling = false;
     [s.works, s.deadline] = [true, this.#now + this.#silenceLimit(f)];
     s.left--;
-    if (s.left === 0 && s.gave) this.#ask(f, s);
+    if (s.left === 0 && s.endless) this.#review(f, s);
+    else if (s.left === 0 && s.gave) this.#ask(f, s);
     else if (s.left === 0) s.deadline = s.askedAt + soonest;
+  }
+
+  #review(f: Feed, s: Stream): void {
+    s.left = this.#manyEvents();
+    if (!s.level || (s.rank === 0) === (this.#rank(f) === 0) || this.#isCramped()) return;
+    this.#close(f, false);
+    this.#dial(f);
+  }
+
+  #manyEvents(): number {
+    return MOST_EVENTS - this.#below(MOST_EVENTS / 2);
   }
 
   #ask(f: Feed, s: Stream): void {
@@ -384,14 +403,14 @@ export class Machine {
     s.rank = this.#rank(f);
     const mayRise = s.rank >= KEPT && this.#isCramped();
     if (s.polls) s.left = 1;
-    else if (s.level && !mayRise) s.left = MOST_EVENTS - this.#below(MOST_EVENTS / 2);
+    else if (s.level && !mayRise) s.left = this.#manyEvents();
     else s.left = FEW_EVENTS;
     s.deadline = this.#now + (isMute(s) ? MUTE_LIMIT + f.slack : this.#silenceLimit(f));
     this.#actions.push({ kind: "ask", mirror: f.mirror, from: s.have + 1, count: s.left, rank: s.rank });
   }
 
   #doubt(f: Feed, s: Stream): void {
-    if (s.doubted || s.left === 1 || this.#now < this.#dueAt) return;
+    if (s.doubted || (s.left === 1 && !s.endless) || this.#now < this.#dueAt) return;
     const alone = this.#count((other) => other !== f && works(other) && holdsRank(other)) === 0;
     const better = this.#count((other) => other.place < f.place && works(other));
     if (alone || (better < KEPT && this.#now - this.#newestAt > 3 * this.#config.period)) {
@@ -428,7 +447,7 @@ export class Machine {
       } else if (s.left === 0) {
         this.#ask(f, s);
       } else {
-        this.#polling ||= s.spokeAt === NEVER;
+        this.#polling ||= s.spokeAt === NEVER || (s.endless && !s.flows);
         this.#drop(f);
       }
     }

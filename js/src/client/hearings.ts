@@ -4,8 +4,9 @@ import { TallyglassError } from "../errors.js";
 import { ChainClock, ListeningClock } from "./clock.js";
 import type { Handovers, Witness } from "./handovers.js";
 import { Machine, PATIENCE, type Verdict, WAIT } from "./hearing.js";
-import { afterListening, between, orAbort } from "./http.js";
+import { afterListening, between, orAbort, sleep } from "./http.js";
 import { Pins } from "./pins.js";
+import { falseIfServers } from "./reads.js";
 import type { Servers } from "./servers.js";
 import { ASK_AGAIN_AT, Attempts } from "./unheard.js";
 
@@ -221,7 +222,19 @@ export class Hearings {
     return question;
   }
 
-  /** Keeps a stream's question young while its server is followed without a break. */
+  /**
+   * Asks for a server's lineage whenever the head of its endless stream names an unknown committee. A known one has
+   * nothing to teach, since its hash covers all before it. A whole crowd gets one head, so this looks at random moments.
+   */
+  async followHead(mirror: number, named: () => string, signal: AbortSignal): Promise<never> {
+    for (;;) {
+      await sleep(between(0, this.#span), signal);
+      if (this.chain.lineage.named(named())) continue;
+      await this.#put(mirror, this.#question(0, []), signal, true).catch(falseIfServers);
+    }
+  }
+
+  /** Keeps the question of a stream that ends young, while its server is followed without a break. */
   noteFollowed(mirror: number, question: Question): void {
     const now = this.#clock.now();
     if (this.#sources[mirror].asked.includes(question) && now - question.at < this.#span) question.at = now;
@@ -282,7 +295,7 @@ export class Hearings {
 
   /**
    * Whether a subject's signers will surely be in office some time from now. Only a client that has streams can be on
-   * time, since they put the questions to every server. A round from the future proves the clock wrong.
+   * time, since they show what every server holds. A round from the future proves the clock wrong.
    */
   #isOnTime({ height, strict }: Subject, soon: number): boolean {
     const { chain } = this;

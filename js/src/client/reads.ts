@@ -308,3 +308,8 @@ function summarise(what: string, failures: ServerFailure[]): TallyglassError {
   const reasons = failures.map(({ url, error }) => `${url}: ${error.message}`);
   return new TallyglassError(code, `cannot get ${what}: ${reasons.join("; ")}`, failures);
 }
+
+export function falseIfServers(error: unknown): false {
+  if (!isServers(error)) throw error;
+  return false;
+}

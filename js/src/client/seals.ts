@@ -5,7 +5,7 @@ import type { Chain } from "../beacon/chain.js";
 import { HEADER_SIZE, readHeader } from "../beacon/header.js";
 import { builderOf, type Round, splitEpoch } from "../beacon/round.js";
 import type { Seal } from "../beacon/seal.js";
-import { fromHex, fromUTF8, utf8 } from "../bytes.js";
+import { fromHex, fromUTF8, toHex, utf8 } from "../bytes.js";
 import { check, hasCode, malformed, TallyglassError } from "../errors.js";
 import type { Copy } from "./events.js";
 import type { Handovers } from "./handovers.js";
@@ -86,6 +86,30 @@ export class Seals {
     await this.screen(body, get, round);
     this.#used.add(this.held(round) ?? seal);
     return body;
+  }
+
+  /**
+   * Takes the binary seal that a stream has brought. One that is held already costs only a comparison, and shows its
+   * server's pin. Any other is verified, so a second block of that height stops the client.
+   */
+  async take(height: number, bytes: Uint8Array, get: Get): Promise<void> {
+    await this.hearings.heard();
+    const first = (height - 1) * this.chain.info.genesis.cap;
+    const [held, text] = [this.#held.get(first), toHex(bytes)];
+    const epochs = held?.epochs.join("") ?? "";
+    if (held && text.startsWith(epochs + held.pin)) {
+      this.hearings.pins.note(get.mirror, height, text.slice(epochs.length));
+      this.hearings.wake();
+      return this.chain.lineage.throwIfConflict();
+    }
+    const seal = await this.#verify(first, bytes, get, true);
+    if (!this.#held.has(first)) this.#keep(first, seal);
+  }
+
+  /** The most bytes in a seal, in any form. */
+  get limit(): number {
+    const { rounds_per_epoch, cap } = this.chain.info.genesis;
+    return (cap + 1) * (2048 + 256 * rounds_per_epoch);
   }
 
   /** Takes a server's word that it has sealed no block after a height. */
@@ -208,8 +232,7 @@ export class Seals {
   }
 
   #request(first: number): { path: string; limit: number } {
-    const { rounds_per_epoch, cap } = this.chain.info.genesis;
-    return { path: `/v1/epochs/${first}/seal`, limit: (cap + 1) * (2048 + 256 * rounds_per_epoch) };
+    return { path: `/v1/epochs/${first}/seal`, limit: this.limit };
   }
 
   #download(first: number, get: Get): Promise<Uint8Array> {
@@ -243,8 +266,9 @@ export class Seals {
     this.chain.lineage.throwIfConflict();
   }
 
-  async #verify(first: number, body: Uint8Array, get: Get): Promise<Seal> {
-    const seal = await this.afterHearing(get, () => this.chain.verifySeal(body));
+  async #verify(first: number, body: Uint8Array, get: Get, isBinary = false): Promise<Seal> {
+    const { chain } = this;
+    const seal = await this.afterHearing(get, () => (isBinary ? chain.verifyBinarySeal(body) : chain.verifySeal(body)));
     check(firstEpochOf(seal) === first, "the seal is another block's");
     this.note(seal, get.mirror);
     return seal;
@@ -253,10 +277,13 @@ export class Seals {
   async #hold(first: number, body: Uint8Array, get: Get): Promise<Seal> {
     await this.hearings.heard();
     if (this.#held.has(first)) return this.#held.get(first)!; // many reads or streams may have asked for it at once
-    const seal = await this.#verify(first, body, get);
+    return this.#keep(first, await this.#verify(first, body, get));
+  }
+
+  #keep(first: number, seal: Seal): Seal {
     this.#held.set(first, seal);
-    // The two newest stay, so that reads of the past cannot take away what the streams need.
-    const needed = [...this.#held.keys()].sort((a, b) => b - a).slice(0, 2);
+    // The three newest stay, so that reads of the past cannot take away what the streams need.
+    const needed = [...this.#held.keys()].sort((a, b) => b - a).slice(0, 3);
     if (this.#held.size > KEPT_BLOCKS) this.#held.delete([...this.#held.keys()].find((key) => !needed.includes(key))!);
     return seal;
   }

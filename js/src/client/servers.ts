@@ -1,7 +1,7 @@
 // A client's options, and the servers that they name.
 import { type ServerFailure, TallyglassError } from "../errors.js";
 import { Driver } from "./driver.js";
-import { type Copy, type OnHead, readCopies } from "./events.js";
+import { type Copy, readCopies, type Reading } from "./events.js";
 import type { Role } from "./hearing.js";
 import { download, openStream, type Request } from "./http.js";
 import { Lines } from "./lines.js";
@@ -95,14 +95,8 @@ export class Servers {
     return Object.assign(get, { mirror });
   }
 
-  async openStream(
-    mirror: number,
-    path: string,
-    count: number,
-    signal: AbortSignal,
-    onHead: OnHead,
-  ): Promise<AsyncIterable<Copy>> {
-    return readCopies(await openStream(this.#send, this.#request(mirror, path, signal)), count, onHead);
+  async openStream(mirror: number, path: string, signal: AbortSignal, how: Reading): Promise<AsyncIterable<Copy>> {
+    return readCopies(await openStream(this.#send, this.#request(mirror, path, signal)), how);
   }
 
   /** All servers, in the order in which a read would ask them. */

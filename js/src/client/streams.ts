@@ -9,7 +9,8 @@ import type { Copy } from "./events.js";
 import type { Event } from "./feeds.js";
 import { type Hearings, KEPT_CONNECTIONS } from "./hearings.js";
 import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
-import { isServers } from "./reads.js";
+import { Assembly } from "./pieces.js";
+import { falseIfServers, isServers } from "./reads.js";
 import type { Seals } from "./seals.js";
 import type { Get, Servers } from "./servers.js";
 import { isNoFile } from "./tiles.js";
@@ -20,6 +21,16 @@ const NEAR = 32;
 const LINGER = 2000;
 /** How long a stream may put a seal off, in ms. That time counts towards its silence. */
 const MOST_DAWDLING = 300;
+/** How many blocks beyond its next round's an endless stream brings the seals of. */
+const SEALS_AHEAD = 2;
+
+/** How far one request for a stream has come. */
+interface Cursor {
+  /** The round that it must give next. */
+  from: number;
+  /** An honest mirror could not have repeated itself so often before this. */
+  soonest: number;
+}
 
 interface Waiter {
   round: number;
@@ -38,6 +49,8 @@ export class Streams {
   #spares: number[] = [];
   /** The servers that have no streams, as an export has none. */
   readonly #archives = new Set<number>();
+  /** The mirrors that have refused an endless stream, as those of the first release do. */
+  readonly #sealless = new Set<number>();
   /** Wakes the callers who wait for the streams to move. */
   readonly #behindHalt = new Set<() => void>();
   #idle?: ReturnType<typeof setTimeout>;
@@ -53,7 +66,7 @@ export class Streams {
     readonly isTiled: (round: number) => boolean,
   ) {
     servers.driver.config.period = chain.period;
-    servers.driver.onDial = (stream) => void this.#run(stream);
+    servers.driver.onDial = (stream) => void this.#listen(stream).catch((error) => this.#end(stream, error));
     servers.driver.onFetch = (stream, round) => void this.#fetch(stream, round);
   }
 
@@ -128,10 +141,8 @@ export class Streams {
     for (const wake of this.#behindHalt) wake();
   }
 
-  /** Listens to one mirror, and reports why that ended. A conflict is no mirror's fault, and ends every wait. */
-  async #run(stream: Stream): Promise<void> {
-    const { mirror, closed } = stream;
-    const thrown = await this.#listen(stream).catch((error) => error);
+  /** Reports why a mirror's stream has ended. A conflict is no mirror's fault, and ends every wait. */
+  #end({ mirror, closed }: Stream, thrown: unknown): void {
     const error = closed.signal.aborted ? closed.signal.reason : thrown;
     if (isServers(error)) {
       if (!closed.signal.aborted) this.servers.driver.step({ kind: "failed", mirror });
@@ -144,52 +155,114 @@ export class Streams {
     }
   }
 
+  /** Asks for an endless stream. Only a mirror that has none, or a proxy that buffers, gets one request after another. */
   async #listen(stream: Stream): Promise<never> {
     const { mirror, closed } = stream;
     const get = this.servers.getter(mirror, closed.signal);
-    const noteHead = (sealed: number) => this.seals.noteNewest(mirror, sealed);
+    const connect = async () => {
+      if (this.#sealless.has(mirror)) await this.seals.ahead(this.#next, get);
+      this.#tell(stream, { kind: "connected", mirror });
+      for (const spare of this.#spares.splice(0)) this.#tell(stream, { kind: "spare", mirror: spare });
+    };
     // fetch cannot open a connection without a request, so the dial is a request for what the stream will need.
     let question = await this.hearings.testify(mirror, closed.signal, this.#next, NEAR / 2);
     await this.hearings.heard();
     closed.signal.throwIfAborted();
-    await this.seals.ahead(this.#next, get);
-    this.#tell(stream, { kind: "connected", mirror });
-    // Had they begun sooner, each would have fetched the seals.
-    for (const spare of this.#spares.splice(0)) this.#tell(stream, { kind: "spare", mirror: spare });
+    await connect();
     for (let [from, count, rank, isNew] = [0, 0, 0, true]; ; isNew = false) {
       if (count === 0) ({ from, count, rank } = await stream.nextAsk());
+      if (count > 1 && !this.#sealless.has(mirror)) {
+        await this.#followEndless(stream, from, rank, get);
+        this.#sealless.add(mirror);
+        this.#tell(stream, { kind: "spoke", mirror });
+        await connect();
+        ({ from, count, rank } = await stream.nextAsk());
+      }
       if (!isNew) await this.#avoidPeak(from, count, closed.signal);
       // A seal that was fetched in the middle of a request would need a second connection, and would make its round
       // late. So a request ends where the seals do.
       const events = Math.min(count, await this.seals.ahead(from, get, isNew ? 1 : count));
       // A new stream only gives rounds, since the client may be waiting for it.
       if (!isNew) {
-        question = await this.hearings.testify(mirror, closed.signal, from, events, question).catch((error) => {
-          if (!isServers(error)) throw error;
-          return question; // the server only confirms nothing
-        });
+        // A server that fails at this only confirms nothing.
+        question =
+          (await this.hearings.testify(mirror, closed.signal, from, events, question).catch(falseIfServers)) ||
+          question;
       }
       this.seals.prepare(from);
       const path = `/v1/stream?from=${from}&count=${events}&rank=${rank}`;
-      let soonest = performance.now();
-      const copies = await this.servers.openStream(mirror, path, events, closed.signal, noteHead);
+      const onNamed = (name: string, data: string) =>
+        void (name === "head" && this.seals.noteNewest(mirror, parseInt(data, 10)));
+      const cursor = { from, soonest: performance.now() };
+      const copies = await this.servers.openStream(mirror, path, closed.signal, { count: events, onNamed });
       this.#tell(stream, { kind: "spoke", mirror });
-      this.#archives.delete(mirror);
       for await (const copy of copies) {
-        check(copy.round <= from, `it is round ${copy.round}, not ${from}`);
-        const round = copy.round === from && (await this.#check(copy, get));
-        // No honest mirror repeats itself so often, and a flood would keep the client awake.
-        if (!round) soonest += Math.min(this.chain.period / 2, 5000);
-        if (performance.now() < soonest) throw malformed("its stream repeats itself too soon");
-        if (from <= this.hearings.newest + 1) this.hearings.noteFollowed(mirror, question);
-        this.#tell(stream, round ? { kind: "round", mirror, round: from++ } : { kind: "repeat", mirror });
-        if (round) this.#deliver(round);
-        // The callers run first, and a mirror that floods cannot keep the thread. Most of the next check is then done.
-        await nextTask();
-        this.seals.prepare(from);
+        await this.#take(stream, cursor, copy, get, () => this.hearings.noteFollowed(mirror, question));
       }
-      count -= events;
+      [from, count] = [cursor.from, count - events];
     }
+  }
+
+  /**
+   * Returns only if the mirror has no endless streams. Nothing on one answers a hearing, since a mirror that has
+   * stopped may go on repeating itself. Its seals show its pins, and its heads say when to ask for its lineage.
+   */
+  async #followEndless(stream: Stream, from: number, rank: number, get: Get): Promise<void> {
+    const { mirror, closed } = stream;
+    const [cursor, assembly] = [{ from, soonest: performance.now() }, new Assembly(this.seals.limit)];
+    let [named, hasBegun] = ["", false];
+    const takeHead = (data: string) => {
+      this.seals.noteNewest(mirror, parseInt(data, 10));
+      named = data.slice(data.indexOf(" ") + 1);
+    };
+    const takePiece = async (data: string) => {
+      const [seal, needed] = [assembly.add(data), this.hearings.heightOf(cursor.from)];
+      if (!seal || seal.height < needed || seal.height > needed + SEALS_AHEAD) return;
+      await this.seals.take(seal.height, seal.bytes, get);
+      if (!hasBegun) this.#tell(stream, { kind: "spoke", mirror, endless: true }); // a slow link is not silence
+      this.seals.prepare(cursor.from);
+    };
+    const onNamed = (name: string, data: string) =>
+      name === "seal" ? takePiece(data) : name === "head" ? takeHead(data) : undefined;
+    const reading = { count: Infinity, room: (SEALS_AHEAD + 1) * this.seals.limit, onNamed };
+    this.seals.prepare(from);
+    const path = `/v1/stream?from=${from}&rank=${rank}&seals=true`;
+    const copies = await this.servers.openStream(mirror, path, closed.signal, reading).catch((error) => {
+      if (error?.status !== 400) throw error;
+    });
+    if (!copies) return;
+    this.hearings
+      .followHead(mirror, () => named, closed.signal)
+      .catch((error) => closed.signal.aborted || this.#end(stream, error));
+    this.#tell(stream, { kind: "spoke", mirror, endless: true });
+    for await (const copy of copies) {
+      hasBegun = true;
+      if (copy.round === cursor.from && !this.seals.held(copy.round + this.chain.lineage.params.roundsPerBlock)) {
+        // Only the next seal shows whether a resume has replaced this one. A mirror that sends seals would have sent it.
+        if (assembly.given === this.hearings.heightOf(copy.round)) this.seals.noteNewest(mirror, assembly.given);
+        else await this.seals.ahead(copy.round, get);
+      }
+      await this.#take(stream, cursor, copy, get);
+    }
+  }
+
+  /** Passes on a copy, which must be of the stream's next round or of an earlier one. */
+  async #take(stream: Stream, cursor: Cursor, copy: Copy, get: Get, onFollowed?: () => void): Promise<void> {
+    const [{ mirror }, { from }] = [stream, cursor];
+    this.#archives.delete(mirror);
+    check(copy.round <= from, `it is round ${copy.round}, not ${from}`);
+    const isNext = copy.round === from;
+    // A stream that is making up for a long gap brings rounds that nobody needs, and that could not be compared.
+    const round = isNext && from >= this.#next - NEAR && (await this.#check(copy, get));
+    // No honest mirror repeats itself so often, and a flood would keep the client awake.
+    if (!isNext) cursor.soonest += Math.min(this.chain.period / 2, 5000);
+    if (performance.now() < cursor.soonest) throw malformed("its stream repeats itself too soon");
+    if (from <= this.hearings.newest + 1) onFollowed?.();
+    this.#tell(stream, isNext ? { kind: "round", mirror, round: cursor.from++ } : { kind: "repeat", mirror });
+    if (round) this.#deliver(round);
+    // The callers run first, and a mirror that floods cannot keep the thread. Most of the next check is then done.
+    await nextTask();
+    if (cursor.from >= this.#next) this.seals.prepare(cursor.from);
   }
 
   /** Requests end with a round, for a whole crowd at once. So a seal that is not needed yet waits for a random moment. */

@@ -21,6 +21,11 @@ export async function serve(documents, { from, lead }) {
   const { chain, genesis } = JSON.parse(documents["/v1/info"]);
   const ahead = genesis.genesis_unix_ms + from * genesis.period_ms - (Date.now() + lead);
   const elapsed = () => Date.now() + ahead - genesis.genesis_unix_ms;
+  const newestSeal = Object.keys(documents)
+    .filter((path) => path.endsWith("/seal"))
+    .sort((a, b) => a.split("/")[3] - b.split("/")[3])
+    .at(-1);
+  const committee = newestSeal && JSON.parse(documents[newestSeal]).pin.slice(80, 144);
 
   const server = createServer(async (request, response) => {
     const { pathname, searchParams } = new URL(request.url, "http://mirror");
@@ -28,7 +33,12 @@ export async function serve(documents, { from, lead }) {
     if (path === "/v1/lineage") return response.end(answerOfLineage(documents.handovers, searchParams));
     if (path === "/v1/stream") {
       const roundOf = (round) => round * genesis.period_ms <= elapsed() && documents[`/v1/rounds/${round}`];
-      const pieces = streamOf(searchParams, genesis.period_ms, roundOf, () => sleep(5, undefined, { ref: false }));
+      const pause = () => sleep(5, undefined, { ref: false });
+      const pieces = streamOf(searchParams, genesis.period_ms, roundOf, pause, {
+        rounds: genesis.cap * genesis.rounds_per_epoch,
+        seal: (height) => JSON.parse(documents[`/v1/epochs/${(height - 1) * genesis.cap}/seal`] ?? "null"),
+        committee: () => committee,
+      });
       return pipeline(pieces, response).catch(() => {});
     }
     const round = Number(/^\/v1\/rounds\/(\d+)$/.exec(path)?.[1]);

@@ -64,10 +64,10 @@ func (o *Origin) decide() {
 	}
 }
 
-// publish stores the rounds through one, with seals a block ahead of them.
+// publish stores the rounds through one, with seals minutes ahead of them, as a beacon has.
 func (o *Origin) publish(s *store.Store, through uint64) error {
 	var seals []*spec.Seal
-	for height := s.Head().Sealed; height <= o.HeightOf(o.EpochOf(through)); height++ {
+	for height := s.Head().Sealed; height <= o.HeightOf(o.EpochOf(through))+3; height++ {
 		block := o.tip
 		o.decide()
 		seals = append(seals, &spec.Seal{Epochs: block, NextHeader: o.tip[0].Header, NextCertificate: o.tip[0].Certificate})
