@@ -18,7 +18,7 @@ This is the TypeScript client in Node at 120 members, through the real API on lo
 | requests in the first 20 s | 7 | 4 | 54 | 42 |
 | bytes received in them, with a genesis of 210 KB | 227,641 | 227,553 | 309,466 | 403,486 |
 
-The first 20 s include the script's dials for a hearing, which the client closes. The least for a minute is 30 openings and one seal, or 5.0 KB in binary (calculated). Text makes that 8.5.
+The least for a minute is 30 openings and one seal, or 5.0 KB in binary (calculated). Text makes that 8.5.
 **A client with eight mirrors receives 40% more,** since each sends every seal. A stream that brought only pins would mend that, but a keeper would then need two logs.
 
 ## The server
@@ -43,7 +43,7 @@ A question on a stream's connection did three things.
 A client that is on time never waited for a hearing, and needs only the first two. A late one now always asks by request. So the hearing's machine is unchanged, and takes a subset of the answers that it took before.
 
 `lab/model` and `lab/sim` have no clients. The search in `internal/hearing` does reach this: two new worlds give every source a stream of seals and stale repeats, and 20,000 schedules of each get no forgery taken.
-If a repeat may answer, the search finds one in both. The clients' own tests play lying, silent, stale and withholding mirrors, resumes and handovers.
+If a repeat may answer, the search finds one in both. The client's own tests play lying, silent, stale and withholding mirrors, resumes and handovers.
 
 **The price is paid in a halt.** After a minute or two every watcher is late, and asks each mirror about once a minute, on a second connection. Before, that went on the stream's own.
 A handover also costs a client one request beside a stream, at a random moment within a block.
@@ -52,7 +52,21 @@ A handover also costs a client one request beside a stream, at a random moment w
 
 - **A stream that repeats itself is kept for 90 s of rounds.** That outlasts a mirror's restart. Without a limit, one that a balancer had tied to a stuck machine would stay useless for good. A search still opens it anew when a round is overdue.
 - **"The rank never changes" was not enough.** A first mirror that died or dawdled would have cost its clients 55 ms for ever. So a stream is replaced if it should gain or lose rank 0, at the moment when its request would have ended.
-  Among full mirrors that would never stop, since ranks go by age there and a replaced stream is the youngest. So they are left alone.
+  Among full mirrors that would never stop, since ranks go by age there and a replaced stream is the youngest. So they are left alone. So is the last sound stream, whose handshake might fail.
 - **Seals defeated the test for a proxy that buffers.** They fill its buffer, so the head came through, and the client never fell back to long polls. An endless stream that falls silent after its first burst now counts as buffered.
 - **A mirror that sends no seals must not pass for one that has none.** The first version took a missing next seal as the mirror's word, and a test then got a replaced certificate. That word now counts only from a stream that has brought the round's own seal.
 - A mirror of the first release answers 400, which costs one round trip, once.
+
+## Why the Go client does not
+
+Its twin was built, and is `experiments/endless/go-client.patch`. It makes no request once its streams are endless, but it lost.
+
+The Go client lends a stream's connection to reads, between two requests, so that a crowd that reads in a halt opens no connection. An endless stream cannot be lent, and nobody knows whether a watcher will read.
+
+| the twin | what its tests showed |
+| --- | --- |
+| keeps its endless streams when it begins to read | In a halt it opened 6 more connections to 6 mirrors, where it had opened none. Three tests failed. |
+| goes back to short requests at its first read | That read cost a handshake at every mirror, even for a round that the client held. With a mirror that stalls handshakes, rounds were 200 ms late. Three other tests failed. |
+
+It also added 190 lines and made none dead, since old mirrors and proxies still need short requests. A large crowd of Go clients uses leases, which need no connection at all.
+So the Go client follows as before, and so does `lab/load`. If leases are ever dropped, take the patch up again for programs that only watch.

@@ -1,6 +1,9 @@
 package feeds
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // A bench has a machine whose clock the test moves, and counts its actions.
 type bench struct {
@@ -119,5 +122,16 @@ func TestEndlessStreamsAreReplacedOnceWhenTheSecondKeepsLeading(t *testing.T) {
 		if len(b.done[Dial]) != 4 || b.feeds[second].stream.rank != 0 || b.feeds[first].stream.rank != 1 {
 			t.Errorf("seed %d: %+v", seed, b.done[Ask])
 		}
+	}
+}
+
+func TestTheLastSoundStreamIsNotGivenUpForARank(t *testing.T) {
+	b, first, second := following(1)
+	b.at(1, Event{Kind: Failed, Mirror: first})
+	for round := uint64(1); round <= 100; round++ {
+		b.at(Millis(round)*2000, Event{Kind: Round, Mirror: second, Round: round})
+	}
+	if slices.ContainsFunc(b.done[Close], func(a Action) bool { return a.Mirror == second }) {
+		t.Errorf("%+v", b.done[Close])
 	}
 }

@@ -109,14 +109,19 @@ func (m *Machine) noteEvent(f *feed) {
 }
 
 // review replaces an endless stream that should gain or lose rank 0. No other change of rank is worth a handshake.
-// Where places are short a new stream would come last, so nothing is replaced.
+// The handshake may fail, so the last sound feed is kept. So are all where places are short, since a new one comes last.
 func (m *Machine) review(f *feed) {
 	s := f.stream
 	s.left = m.manyEvents()
-	if s.level && (s.rank == 0) != (m.rank(f) == 0) && !m.isCramped() {
+	if s.level && (s.rank == 0) != (m.rank(f) == 0) && !m.isAlone(f) && !m.isCramped() {
 		m.close(f, false)
 		m.dial(f)
 	}
+}
+
+// isAlone reports whether every other feed is lost or behind.
+func (m *Machine) isAlone(f *feed) bool {
+	return m.count(func(other *feed) bool { return other != f && other.works() && other.holdsRank() }) == 0
 }
 
 // manyEvents differs each time, so that a crowd does not ask again all at once.
@@ -149,9 +154,8 @@ func (m *Machine) doubt(f *feed) {
 	if s.doubted || (s.left == 1 && !s.endless) || m.now < m.dueAt {
 		return
 	}
-	alone := m.count(func(other *feed) bool { return other != f && other.works() && other.holdsRank() }) == 0
 	better := m.count(func(other *feed) bool { return other.place < f.place && other.works() })
-	if alone || (better < kept && m.now-m.newestAt > 3*m.config.Period) {
+	if m.isAlone(f) || (better < kept && m.now-m.newestAt > 3*m.config.Period) {
 		s.doubted = true
 		m.do(Action{Kind: Fetch, Mirror: f.mirror, From: m.newest + 1, Count: 1})
 	}

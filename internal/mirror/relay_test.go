@@ -1,9 +1,12 @@
 package mirror_test
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,6 +54,24 @@ func TestRelays(t *testing.T) {
 				if testing.Short() {
 					break
 				}
+			}
+		})
+	})
+
+	t.Run("a stream with seals reaches the past, and is the node's own", func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
+			node := apitest.Start(t)
+			node.Open(490)
+			m := start(t, config("", node.Now, node.URL))
+			m.awaitStatus("/v1/rounds/latest", 200)
+			begins := func(url string) []byte {
+				conn := chaintest.Must(bubble.Dial(t.Context(), "tcp", strings.TrimPrefix(url, "http://")))
+				defer conn.Close()
+				fmt.Fprint(conn, "GET /v1/stream?seals=true&from=100 HTTP/1.1\r\nHost: x\r\n\r\n")
+				return chaintest.Must(io.ReadAll(io.LimitReader(chaintest.Must(http.ReadResponse(bufio.NewReader(conn), nil)).Body, 30_000)))
+			}
+			if got := begins(m.url); !bytes.Equal(got, begins(node.URL)) || !bytes.Contains(got, []byte("event: seal\ndata: 33 0 ")) {
+				t.Errorf("it begins with %.300q", got)
 			}
 		})
 	})
@@ -139,6 +160,7 @@ func TestARelayTakesNoForgedPastFromItsQuickestUpstream(t *testing.T) {
 		forger, stopForger := apitest.Live(other, other.RoundsThrough(8))
 		t.Cleanup(stopForger)
 		var hidden atomic.Bool
+		hidden.Store(true) // from the start, since a relay that hears the forger first asks for that block as a recent one
 		slow := func() string {
 			return proxy(t, member, func(r *http.Request, body []byte) []byte {
 				delay.Sleep(r.Context(), 20*time.Millisecond)
@@ -152,7 +174,6 @@ func TestARelayTakesNoForgedPastFromItsQuickestUpstream(t *testing.T) {
 		c.Hash = truth.Hash()
 		m := start(t, c)
 		m.awaitStatus("/v1/rounds/500", 200)
-		hidden.Store(true)
 		if a := apitest.Get(m.url + "/v1/rounds/100"); a.Status != 503 {
 			t.Fatalf("while only the forger shows that block: %d, and the true round: %v", a.Status, bytes.Equal(a.Body, truth.Open(100).JSON()))
 		}

@@ -389,9 +389,13 @@ export class Machine {
 
   #review(f: Feed, s: Stream): void {
     s.left = this.#manyEvents();
-    if (!s.level || (s.rank === 0) === (this.#rank(f) === 0) || this.#isCramped()) return;
+    if (!s.level || (s.rank === 0) === (this.#rank(f) === 0) || this.#isAlone(f) || this.#isCramped()) return;
     this.#close(f, false);
     this.#dial(f);
+  }
+
+  #isAlone(f: Feed): boolean {
+    return this.#count((other) => other !== f && works(other) && holdsRank(other)) === 0;
   }
 
   #manyEvents(): number {
@@ -411,9 +415,8 @@ export class Machine {
 
   #doubt(f: Feed, s: Stream): void {
     if (s.doubted || (s.left === 1 && !s.endless) || this.#now < this.#dueAt) return;
-    const alone = this.#count((other) => other !== f && works(other) && holdsRank(other)) === 0;
     const better = this.#count((other) => other.place < f.place && works(other));
-    if (alone || (better < KEPT && this.#now - this.#newestAt > 3 * this.#config.period)) {
+    if (this.#isAlone(f) || (better < KEPT && this.#now - this.#newestAt > 3 * this.#config.period)) {
       s.doubted = true;
       this.#actions.push({ kind: "fetch", mirror: f.mirror, from: this.#newest + 1, count: 1 });
     }
