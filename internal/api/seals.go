@@ -11,9 +11,9 @@ import (
 	"tallyglass.example/tallyglass/internal/store"
 )
 
-// A stream with seals sends a round only after the seal of its block, and after the next one if the server has it, since
-// that shows whether a resume has replaced the first. The seal after those goes out bit by bit, between the rounds.
-// What is due follows from the store's head alone, so a restart changes nothing.
+// A stream with seals sends a round only after the seal of its block, and after the next one if the server has it.
+// That shows whether a resume has replaced the first. The seal after those goes out bit by bit, between the rounds.
+// What is due follows from the store's head alone, so a restart changes nothing. journal/endless-streams.md has more.
 
 // A release is how far streams that are caught up have been sent the seals.
 type release struct {
@@ -54,7 +54,8 @@ func (s *server) releasePieces(head store.Head, paced uint64) *release {
 	if height := s.Chain.HeightOf(s.Chain.EpochOf(paced+1)) + 2; height == end.Height && height <= head.Sealed {
 		if seal, err := s.fillSeal(&s.seals[height%recentSeals], height); err == nil {
 			count, rounds := uint64(len(seal.events)), s.Chain.RoundsThrough(1)
-			if end.Index = (paced%rounds + 1) * ((count + rounds - 1) / rounds); end.Index >= count {
+			end.Index = (paced%rounds + 1) * ((count + rounds - 1) / rounds)
+			if end.Index >= count {
 				end = spec.PiecePlace{Height: height + 1}
 			}
 		}
@@ -102,8 +103,8 @@ func (s *server) fillSeal(slot *sealSlot, height uint64) (*sealEvents, error) {
 // sealAt returns a seal for a stream. An old one costs what reading it does, and cannot flush the recent.
 func (s *server) sealAt(req *request, height uint64) (seal *sealEvents, err error) {
 	slot := &s.seals[height%recentSeals]
-	if seal = s.heldSeal(slot, height); seal != nil {
-		return seal, nil
+	if held := s.heldSeal(slot, height); held != nil {
+		return held, nil
 	}
 	s.recall(req, history.Seals, height, height)
 	req.conn.Detach()
@@ -118,14 +119,15 @@ func (s *server) sealAt(req *request, height uint64) (seal *sealEvents, err erro
 }
 
 // tellSeals sends the pieces before an end, and reports whether the stream may go on. A seal that is lacking is tried
-// again at the stream's next turn. All of a seal's pieces come from one reading of it, whatever a resume does meanwhile.
+// again at the stream's next turn. A seal's pieces come from one reading of it, whatever a resume does meanwhile.
 func (s *stream) tellSeals(end spec.PiecePlace) bool {
 	for s.piece.Before(end) {
 		if s.piece.Index == 0 {
-			var err error
-			if s.seal, err = s.sealAt(s.req, s.piece.Height); err != nil {
+			seal, err := s.sealAt(s.req, s.piece.Height)
+			if err != nil {
 				return true
 			}
+			s.seal = seal
 		}
 		events := s.seal.events[s.piece.Index:]
 		if s.piece.Height == end.Height && end.Index < uint64(len(s.seal.events)) {

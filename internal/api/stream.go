@@ -120,7 +120,8 @@ func (s *stream) advance(wait time.Duration) {
 	stored, serial := s.next <= head.Round, uint64(1<<serialBits-1)
 	var end spec.PiecePlace
 	if s.piece.Height > 0 {
-		if end, serial = due.end, due.serial; stored {
+		end, serial = due.end, due.serial
+		if stored {
 			end = s.neededBefore(s.next, head)
 		}
 	}

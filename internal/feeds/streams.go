@@ -109,7 +109,7 @@ func (m *Machine) noteEvent(f *feed) {
 }
 
 // review replaces an endless stream that should gain or lose rank 0. No other change of rank is worth a handshake.
-// The handshake may fail, so the last sound feed is kept. So are all where places are short, since a new one comes last.
+// The handshake may fail, so the last sound feed is kept. Where places are short all are, as a new one comes last.
 func (m *Machine) review(f *feed) {
 	s := f.stream
 	s.left = m.manyEvents()
