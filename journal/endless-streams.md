@@ -16,7 +16,7 @@ This is the TypeScript client in Node at 120 members, through the real API on lo
 | bytes sent a minute | 700 | **0** | 4,703 | **0** |
 | bytes received a minute | 11,425 | 8,461 | 48,297 | **67,686** |
 | requests in the first 20 s | 7 | 4 | 54 | 42 |
-| bytes received in them, with a genesis of 210 KB | 227,641 | 227,553 | 309,466 | 403,486 |
+| bytes received in them, with a genesis of about 210 KB | 227,641 | 227,553 | 309,466 | 403,486 |
 
 The least for a minute is 30 openings and one seal, or 5.0 KB in binary (calculated). Text makes that 8.5.
 **A client with eight mirrors receives 40% more,** since each sends every seal. A stream that brought only pins would mend that, but a keeper would then need two logs.
@@ -66,7 +66,7 @@ The Go client lends a stream's connection to reads, between two requests, so tha
 | the twin | what its tests showed |
 | --- | --- |
 | keeps its endless streams when it begins to read | In a halt it opened 6 more connections to 6 mirrors, where it had opened none. Three tests failed. |
-| goes back to short requests at its first read | That read cost a handshake at every mirror, even for a round that the client held. With a mirror that stalls handshakes, rounds were 200 ms late. Three other tests failed. |
+| goes back to short requests at its first read | That read cost a handshake at every mirror, even for a round that the client held. With a mirror that stalls handshakes, rounds were 200 ms late. Five other tests failed, two of them perhaps only because of their fake mirror. |
 
-It also added 190 lines and made none dead, since old mirrors and proxies still need short requests. A large crowd of Go clients uses leases, which need no connection at all.
+It also added about 200 lines and made none dead, since old mirrors and proxies still need short requests. A large crowd of Go clients uses leases, which need no connection at all.
 So the Go client follows as before, and so does `lab/load`. If leases are ever dropped, take the patch up again for programs that only watch.
