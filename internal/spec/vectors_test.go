@@ -101,6 +101,7 @@ var kinds = []kind{
 		return "", err
 	}},
 	{"tile", tileVectors, lastValueOfTile},
+	{"postmark", postmarkVectors, hashOfPostmarked},
 	{"lineage", lineageVectors, func(c *spec.Chain, v vector) (string, error) {
 		if v.Accepted != "" {
 			chaintest.Must(c.VerifyRound([]byte(v.Accepted)))
