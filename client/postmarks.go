@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +12,14 @@ import (
 
 // postmarkPatience is how long a server has for a postmark before others are asked too. It must hear from a quorum.
 const postmarkPatience = 700 * time.Millisecond
+
+const postmarksPath = "/v1/postmarks"
+
+// ErrSlipUsed reports that over half of the servers have refused a slip, because members
+// have signed its key's round or later numbers already. An office that was restored from a backup meets that.
+var ErrSlipUsed = errors.New("this key has used the slip's round or its numbers")
+
+var errSaysUsed = unavailable(errors.New("it says that the slip's round or numbers are used"))
 
 // Postmark returns the verified postmark of a slip that [beacon.Slip.Sign] has signed. Members give one while the slip's
 // round is due in more than a period and at most six, or 12 s if that is longer. It mostly takes under a second.
@@ -26,9 +35,15 @@ func (c *Client) Postmark(ctx context.Context, signed []byte) ([]byte, error) {
 		return nil, err
 	}
 	slip, _ := beacon.ParseSlip(s.Slip.Bytes()) // it has just been parsed
-	return ask(ctx, c, query[[]byte]{
-		what: fmt.Sprint("a postmark for round ", s.Round), path: fmt.Sprintf("/v1/postmarks?slip=%x", signed),
+	used := 0
+	postmark, err := ask(ctx, c, query[[]byte]{
+		what: fmt.Sprint("a postmark for round ", s.Round), path: fmt.Sprintf("%s?slip=%x", postmarksPath, signed),
 		limit: maxRound, post: true, patience: postmarkPatience, thorough: true,
+		onFailure: func(err error) {
+			if err == errSaysUsed {
+				used++
+			}
+		},
 		check: func(ctx context.Context, server string, body []byte) ([]byte, error) {
 			return withLineage(ctx, c, server, body, func(body []byte) ([]byte, error) {
 				postmark, err := spec.ParsePostmark(body)
@@ -38,4 +53,8 @@ func (c *Client) Postmark(ctx context.Context, signed []byte) ([]byte, error) {
 				return postmark, c.chain.VerifyPostmark(slip, postmark)
 			})
 		}})
+	if err != nil && used > len(c.servers)/2 {
+		return nil, fmt.Errorf("%w: %w", ErrSlipUsed, err)
+	}
+	return postmark, err
 }

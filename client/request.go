@@ -175,6 +175,8 @@ func (a *answer) refusal() ([]byte, error) {
 		return nil, ErrOverdue
 	case problem.Chain != nil:
 		return nil, fmt.Errorf("%w, %v", ErrWrongChain, *problem.Chain)
+	case response.StatusCode == http.StatusConflict && strings.HasPrefix(path, postmarksPath):
+		return nil, errSaysUsed
 	case response.StatusCode == http.StatusBadRequest:
 		return nil, fmt.Errorf("%w: %.200q", errBadRequest, problem.Detail)
 	}

@@ -337,6 +337,34 @@ paths:
         "425": {description: "The first block that can hold it is still some way off.", content: *problem}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
+  /v1/postmarks:
+    post:
+      operationId: postmark
+      summary: Have a quorum sign a slip
+      description: The request has no body, and is safe to repeat. It is answered within 4 s. Section 15 of SPEC.md defines slips and postmarks.
+      parameters:
+        - name: slip
+          in: query
+          required: true
+          description: The slip and its signature, which are 148 bytes.
+          schema: {$ref: "#/components/schemas/Hex"}
+      responses:
+        "200":
+          description: Its postmark.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [postmark]
+                properties:
+                  postmark: {$ref: "#/components/schemas/Hex"}
+        "400": {$ref: "#/components/responses/Wrong"}
+        "409": {description: "Its key has used that round, or its numbers do not rise.", content: *problem}
+        "410": {description: "Its round is due within a period.", content: *problem}
+        "425": {description: "Its round is too far off.", content: *problem}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
   /v1/draws/{id}:
     get:
       operationId: draw

@@ -82,6 +82,9 @@ type Config struct {
 	// StoreSince is the time since which a mirror with a disk has forgotten nothing.
 	StoreSince time.Time
 
+	// Postmark is given each slip whose signature is sound. It may wait, and fails with an error of package slips.
+	Postmark func(spec.SignedSlip) (spec.Postmark, error)
+
 	// Past is for a relay, whose store lacks it.
 	Past Past
 
@@ -186,7 +189,10 @@ func (s *server) newEndpoint(l Limits, q *queues) *httpd.Endpoint {
 		req := &request{conn: conn, queues: q}
 		return func() *httpd.Problem { return s.handle(req) }
 	})
-	endpoint.TakesPost = func(path []byte) bool { return string(bytes.TrimPrefix(path, s.chainPath)) == drawsPath }
+	endpoint.TakesPost = func(path []byte) bool {
+		path = bytes.TrimPrefix(path, s.chainPath)
+		return string(path) == drawsPath || string(path) == postmarksPath
+	}
 	endpoint.IsHealth = func(path []byte) bool { return string(bytes.TrimPrefix(path, s.chainPath)) == healthPath }
 	endpoint.Vital, endpoint.Proxies = s.vital, s.Proxies
 	return endpoint

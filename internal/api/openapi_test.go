@@ -9,12 +9,15 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/slips"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -29,6 +32,8 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 	router := chaintest.Must(legacy.NewRouter(description)) // also validates it
 	s := start(t, func(c *api.Config) {
 		c.Page.HTML = "the page"
+		c.Postmark = slips.NewDesk(network.Params, nil, func() time.Time { return network.Due(1) },
+			func(slip spec.SignedSlip, _ bool) (spec.Postmark, error) { return network.Postmark(slip.Slip), nil }).Postmark
 		c.Status = (&status.Report{Chain: network.Hash(), Members: []status.Member{{}}}).JSON
 		c.Evidence = func(name string) []byte { return map[string][]byte{"held": []byte("{}")}[name] }
 	})
@@ -65,6 +70,13 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 		try("POST", fmt.Sprintf("/v1/draws?claim=%x", claim))
 	}
 	seen["/v1/draws 410"] = true // it takes 256 blocks, so the pool's own test shows it
+	forged := network.Slip("ann", 5, 0)
+	forged.First++
+	for _, slip := range []spec.SignedSlip{
+		network.Slip("ann", 4, 0), network.Slip("ann", 4, 10), network.Slip("ann", 2, 0), network.Slip("ann", 99, 0), forged,
+	} {
+		try("POST", fmt.Sprintf("/v1/postmarks?slip=%x", slip.Bytes()))
+	}
 	for _, behind := range []bool{false, true} {
 		s.Behind.Store(behind)
 		for _, path := range []string{

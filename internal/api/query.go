@@ -23,7 +23,7 @@ type query struct {
 	held        bool
 	role        httpd.Role
 	rank        uint64
-	claim       []byte
+	claim, slip []byte
 	heights     []uint64
 }
 
@@ -36,6 +36,7 @@ const (
 	atParameter
 	changesParameter
 	claimParameter
+	slipParameter
 	roleParameter
 	heldParameter
 	heightsParameter
@@ -47,7 +48,7 @@ const (
 var parameterNames = map[string]parameters{
 	"wait": waitParameter, "from": fromParameter, "count": countParameter, "at": atParameter, "changes": changesParameter,
 	"claim": claimParameter, "role": roleParameter, "held": heldParameter, "heights": heightsParameter,
-	"rank": rankParameter, "binary": binaryParameter,
+	"rank": rankParameter, "binary": binaryParameter, "slip": slipParameter,
 }
 
 // parseQuery refuses what is not allowed, so that nobody can walk past a cache
@@ -78,6 +79,8 @@ func parseQuery(text []byte, allowed parameters) (q query, err error) {
 			err = wantTrue("binary", value)
 		case claimParameter:
 			q.claim, err = parseHex("claim", value)
+		case slipParameter:
+			q.slip, err = parseHex("slip", value)
 		case heightsParameter:
 			q.heights, err = parseHeights(value)
 		case roleParameter:

@@ -33,7 +33,7 @@ const (
 	costRecord                      // one small read from the disk
 	costTranscript                  // about 60 KB
 	costBulk                        // up to megabytes
-	costDraw                        // a claim to check, or a look-up in the blocks that are kept in memory
+	costDraw                        // a claim or slip to check, or a look-up in the blocks that are kept in memory
 	costSearch                      // a look-up in older blocks, of which it may read 6 MB
 	costClasses
 )
@@ -69,6 +69,7 @@ var routes = []route{
 	newRoute("/v1/lineage", lineageParameters, costBulk, revalidate, (*server).getLineage),
 	newRoute(drawsPath+"/{id}", waitParameter, costDraw, revalidate, offPeak((*server).getDraw)),
 	newRoute(drawsPath, claimParameter, costDraw, noStore, offPeak((*server).postClaim)),
+	newRoute(postmarksPath, slipParameter, costDraw, noStore, (*server).postSlip),
 	newRoute("/v1/info", 0, costNone, immutable, (*server).getInfo),
 	newRoute("/v1/status", 0, costNone, noStore, (*server).getStatus),
 	newRoute("/v1/evidence/{name}", 0, costNone, noStore, (*server).getEvidence),

@@ -165,7 +165,7 @@ func (m *member) run(ctx context.Context, p process) error {
 			Chain: m.Chain, Store: m.store, Pool: m.pool, Listener: public, Log: m.Log, Registry: registry,
 			Now: m.Now, CaughtUp: m.reveal.CaughtUp, OnReader: m.NoteReader, Notes: m.notes,
 			Limits: cmp.Or(m.Limits, api.MemberLimits()), Reserved: listeners[3],
-			Status: m.monitor.JSON, Evidence: m.evidence.File,
+			Status: m.monitor.JSON, Evidence: m.evidence.File, Postmark: m.Postmark,
 			TakesClaims: func() bool { return m.roster.HasSeatIn(m.Chain.CommitteeOfHeight(m.pool.NextHeight())) },
 		})
 	})

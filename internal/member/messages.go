@@ -14,6 +14,7 @@ type service func(*Services) Receiver
 
 func toReveal(s *Services) Receiver  { return s.reveal.Deliver }
 func toParts(s *Services) Receiver   { return s.parts.Deliver }
+func toSlips(s *Services) Receiver   { return s.postmarks.Deliver }
 func toFetcher(s *Services) Receiver { return s.history.others.Put }
 func toHistory(s *Services) Receiver { return s.history.questions.Put }
 func toChanges(s *Services) Receiver { return s.changes.Deliver }
@@ -64,6 +65,9 @@ var routes = indexRoutes([]route{
 	{&wire.EarlyShare{}, toReveal, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.HeldParts{}, toParts, mesh.Fast, mesh.Unpaced, answeredIn(mesh.Unpaced)},
 	{&wire.MaskPart{}, toParts, mesh.Fast, mesh.Unpaced, nil},
+
+	{&wire.WantSignatures{}, toSlips, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.SlipSignatures{}, toSlips, mesh.Fast, mesh.Unpaced, nil},
 
 	{&wire.Heartbeat{}, toMonitor, mesh.Fast, mesh.Unpaced, nil},
 

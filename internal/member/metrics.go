@@ -13,6 +13,7 @@ func (m *member) metrics() *prometheus.Registry {
 	r := host.Registry("member", map[string]string{"data": m.Dir, "keys": filepath.Dir(m.Record)})
 	r.MustRegister(m.store, m.monitor)
 	r.MustRegister(m.notes.Collectors()...)
+	r.MustRegister(m.postmarks.Collectors()...)
 	gauge := func(name, help string, value func() float64) {
 		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tallyglass", Name: name, Help: help}, value))
 	}
@@ -51,6 +52,8 @@ func (m *member) metrics() *prometheus.Registry {
 		return m.parts.Key(m.Chain.CommitteeOfRound(m.reveal.Next()).Number) != nil
 	})
 	counter("rounds_unmasked_total", "Rounds that this member opened with early shares.", m.reveal.Unmasked.Load)
+	counter("slips_signed_total", "Signatures on slips that this member has given to sponsors.", m.postmarks.Signed.Load)
+	counter("wrong_slip_signers_total", "Wrong signers that this member has found as a sponsor.", m.postmarks.Liars.Load)
 	counter("votes_signed_total", "Consensus votes signed.", m.counts.Votes.Load)
 	counter("failed_turns_total", "Turns of agreement that ended without a decision.", m.counts.FailedTurns.Load)
 	counter("peer_sent_bytes_total", "Bytes sent to members, TLS included.", func() uint64 {

@@ -31,6 +31,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/member/postmark"
 	"tallyglass.example/tallyglass/internal/member/reveal"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/member/upgrade"
@@ -76,6 +77,7 @@ type Services struct {
 	pool      *pool.Pool // belongs to no committee, so claims wait through a handover
 	reveal    *reveal.Service
 	parts     *parts.Service
+	postmarks *postmark.Service
 	fetcher   *fetch.Fetcher
 	history   *historyPeers
 	monitor   *monitor.Monitor
@@ -217,6 +219,9 @@ func (s *Services) build() (err error) {
 		OnShareHeardOf: func(peer int, round uint64) { s.monitor.NoteShare(peer, round) }, Notes: s.notes,
 		MaskKey: s.parts.Key,
 	})
+	s.postmarks = postmark.New(postmark.Config{
+		Chain: s.Chain, Roster: s.roster, Net: s.out, Listed: s.Organisers, Standing: s.standing, Now: s.Now, Log: s.Log,
+	})
 	s.history = &historyPeers{services: s, questions: inbox.New(account.Rest), others: inbox.New(account.Rest)}
 	s.fetcher = fetch.New(fetch.Config{
 		Chain: s.Chain, Store: s.store, Servers: s.RestoreFrom, Member: s.history, Cores: runtime.GOMAXPROCS(0) / 2,
@@ -233,6 +238,18 @@ func (s *Services) build() (err error) {
 	return nil
 }
 
+func (s *Services) standing() postmark.Standing {
+	head := s.store.Head()
+	return postmark.Standing{
+		Now: s.Now(), Spent: max(head.Round, s.reveal.Spent()), Sealed: s.Chain.RoundsThrough(head.Sealed), CaughtUp: s.reveal.CaughtUp(),
+	}
+}
+
+// Postmark sponsors a slip whose signature has been checked.
+func (s *Services) Postmark(slip spec.SignedSlip) (spec.Postmark, error) {
+	return s.postmarks.Postmark(slip)
+}
+
 // Run returns nil when ctx ends or the member has left the beacon, or else the first error of any service.
 func (s *Services) Run(ctx context.Context) error {
 	if err := s.updateLinks(s.store.Head()); err != nil {
@@ -246,6 +263,7 @@ func (s *Services) Run(ctx context.Context) error {
 	g.Go(func() error { return s.holdHearings(ctx) })
 	g.Go(func() error { return s.reveal.Run(ctx) })
 	g.Go(func() error { s.parts.Run(ctx); return nil })
+	g.Go(func() error { s.postmarks.Run(ctx); return nil })
 	g.Go(func() error { return s.fetcher.Follow(ctx) })
 	g.Go(func() error { return s.history.handle(ctx, s.history.questions) })
 	g.Go(func() error { return s.history.handle(ctx, s.history.others) })

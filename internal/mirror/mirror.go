@@ -39,6 +39,7 @@ import (
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/phases"
 	"tallyglass.example/tallyglass/internal/pool"
+	"tallyglass.example/tallyglass/internal/slips"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/delay"
@@ -62,7 +63,7 @@ type Config struct {
 	End        End            // of a retired chain
 	Chain      *spec.Chain    // fetched, if nil and not in Dir
 	KeepShares time.Duration  // how far back; 0 is for ever
-	Organisers []spec.Hash    // whose claims are served first
+	Organisers []spec.Hash    // whose claims and slips are served first
 	Proxies    []netip.Prefix // that are trusted to name their readers
 	Limits     api.Limits
 	Leases     Leases
@@ -77,6 +78,7 @@ type mirror struct {
 	Config
 	store   *store.Store
 	pool    *pool.Pool
+	desk    *slips.Desk // none if the chain is retired
 	fetcher *fetch.Fetcher
 	metrics *metrics
 	notes   *phases.Notes
@@ -227,6 +229,12 @@ func (m *mirror) run(stop context.Context) error {
 			}
 		},
 	})
+	m.desk = slips.NewDesk(m.Chain.Params, m.Organisers, m.Now, func(slip spec.SignedSlip, listed bool) (spec.Postmark, error) {
+		return m.askSponsors(ctx, ordered, slip, listed)
+	})
+	if m.Registry != nil {
+		m.Registry.MustRegister(m.desk.Collectors()...)
+	}
 	serving, stopServing := context.WithCancel(ctx)
 	defer context.AfterFunc(stop, stopServing)()
 	group.Go(func() error {
@@ -283,7 +291,7 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 		c.Past = m.past
 	}
 	if !m.retired() {
-		c.NewsAge, c.Proved, c.KeepsUp = m.newsAge, m.newest.Load, m.keepsUp
+		c.NewsAge, c.Proved, c.KeepsUp, c.Postmark = m.newsAge, m.newest.Load, m.keepsUp, m.desk.Postmark
 	}
 	return m.Leases.serveWith(ctx, c)
 }

@@ -140,7 +140,11 @@ func (s *Server) get(ctx context.Context, path string, wait time.Duration, limit
 }
 
 func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]byte, error) {
-	request, err := http.NewRequestWithContext(withAllowance(ctx), http.MethodGet, s.base+path, nil)
+	return s.request(ctx, http.MethodGet, path, limit)
+}
+
+func (s *Server) request(ctx context.Context, method, path string, limit int) ([]byte, error) {
+	request, err := http.NewRequestWithContext(withAllowance(ctx), method, s.base+path, nil)
 	if err != nil {
 		return nil, err
 	}

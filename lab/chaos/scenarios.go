@@ -11,7 +11,7 @@ import (
 // handovers, come early, so that a run of them all does not end by waiting for a few.
 func Scenarios() []Scenario {
 	return slices.Concat(drawScenarios, crashScenarios, networkScenarios, handoverScenarios, []Scenario{siege, upgrade}, diskScenarios, damageScenarios,
-		recordScenarios, restoreScenarios, forkScenarios, clockScenarios, byzantineScenarios, maskScenarios, linkScenarios, quietScenarios, upstreamScenarios, []Scenario{mixture})
+		recordScenarios, restoreScenarios, forkScenarios, clockScenarios, byzantineScenarios, maskScenarios, postmarkScenarios, linkScenarios, quietScenarios, upstreamScenarios, []Scenario{mixture})
 }
 
 // Sequence plays scenarios one after another on one cluster, with the same

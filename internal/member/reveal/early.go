@@ -55,6 +55,7 @@ func (m *Machine) releaseEarly(now, wake time.Time) time.Time {
 	}
 	if p := m.sharesOf(m.next); !p.sentEarly {
 		p.sentEarly = true
+		m.onLeaving(m.next)
 		// A quiet opener gets none, since it must wait for a quorum of plain shares before it announces.
 		if to := m.othersWhere(func(member int) bool { return !m.isQuiet(member) }); len(to) > 0 || m.active {
 			point := m.maskKey.Mask(e.Own(j), m.maskKey.Base(m.next, e.R(j)))

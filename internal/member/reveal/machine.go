@@ -81,6 +81,7 @@ type Machine struct {
 	shuffled    []int       // see [Machine.shuffle]
 	shuffledFor uint64
 
+	onLeaving      func(round uint64)             // is called before a share leaves, in either form
 	onWrongShare   func(member int)               // optional
 	onShareHeardOf func(member int, round uint64) // optional
 
@@ -121,7 +122,7 @@ func NewMachine(committee *spec.Committee, self int, newest uint64, net wire.Net
 		shares: map[uint64]*roundShares{}, noNewerRound: map[int]bool{}, offers: map[int]*wire.Openings{},
 		latest: make([]uint64, committee.Size()), liarUntil: make([]uint64, committee.Size()),
 		peers: make([]peerState, committee.Size()), active: true, activeUntil: newest + 1, announced: newest,
-		presence: presence{heardAt: make([]time.Time, committee.Size())},
+		presence: presence{heardAt: make([]time.Time, committee.Size())}, onLeaving: func(uint64) {},
 	}
 }
 

@@ -126,6 +126,7 @@ func (m *Machine) pacedUntil(round uint64, now time.Time) time.Time {
 // releaseNext adds the next round's share to those that release will send, and counts it as received.
 func (m *Machine) releaseNext() {
 	m.released++
+	m.onLeaving(m.released)
 	if len(m.unsent.Points) == 0 {
 		m.unsent.First = m.released
 	} else if len(m.unsent.Points) == Pipeline*curve.WideG1Size {

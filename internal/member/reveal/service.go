@@ -63,6 +63,7 @@ type Service struct {
 	opened             chan openedRound
 	next               atomic.Uint64
 	lastOpened         atomic.Uint64 // the newest round that was opened here, and not skipped
+	left               atomic.Uint64 // the newest round whose share has left, plain or early
 	caughtUpAt         atomic.Int64  // the newest round when last caught up, or -1
 	corroborated       bool          // a machine has been [Machine.Corroborated], or follow has heard as much
 	lost               *lostRounds
@@ -123,6 +124,9 @@ func (s *Service) Active() bool { return s.active.Load() }
 
 // Next is [Machine.Next]. Some honest member has opened every round before it.
 func (s *Service) Next() uint64 { return s.next.Load() }
+
+// Spent returns the newest round that is open, or whose share this member has let go in any form since it started.
+func (s *Service) Spent() uint64 { return max(s.Next()-1, s.left.Load()) }
 
 // Linked tells of a new link, whose peer has missed any shares that left without it. They are sent as if
 // it had asked, which after a restart of all saves waiting for its question. It also stops counting as quiet.
@@ -189,6 +193,7 @@ func (s *Service) step(ctx context.Context, g *errgroup.Group) error {
 func (s *Service) newMachine(seat *roster.Seat, random *rand.Rand) *Machine {
 	m := NewMachine(seat.Committee, seat.Self, s.Next()-1, seat.Network(s.Net), random)
 	m.caughtUp = s.caughtUpAt.Load() >= 0
+	m.onLeaving = func(round uint64) { s.left.Store(max(round, s.left.Load())) }
 	m.onWrongShare = func(member int) { s.OnWrongShare(seat.Peer(member)) }
 	m.onShareHeardOf = func(member int, round uint64) { s.OnShareHeardOf(seat.Peer(member), round) }
 	return m

@@ -49,6 +49,8 @@ func Adversaries() map[string]harness.Adversary {
 		"bad-masks":        playing(keepMaskKey, wrongEarlyShares),
 		"bad-parts":        playing(keepMaskKey, trueEarlyShares, badParts),
 		"masks-only":       playing(keepMaskKey, trueEarlyShares),
+		"wrong-postmarks":  playing(wrongSlipSignatures),
+		"bad-postmarks":    playing(wrongSlipSignatures, crookedSlips, floodSlips),
 		"held-openings":    playing(heldOpenings),
 		"false-readers":    playing(falseReaders),
 		"bad-signatures":   playing(badSignatures),

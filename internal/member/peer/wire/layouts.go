@@ -101,6 +101,12 @@ func (m *HeldParts) code(c *codec) {
 	c.bytes(&m.Summary)
 }
 
+func (m *WantSignatures) code(c *codec) { c.flag(&m.Listed); c.bytes(&m.Slips) }
+
+func (m *SlipSignatures) code(c *codec) {
+	list(c, &m.Signatures, func(s *SlipSignature, c *codec) { c.fixed(s.Slip[:]); c.fixed(s.Signature[:]) })
+}
+
 func (m *MaskPart) code(c *codec) {
 	number(c, &m.Committee, 8)
 	number(c, &m.Dealer, 2)

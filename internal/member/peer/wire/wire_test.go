@@ -40,6 +40,7 @@ var samples = []Message{
 	&MakersPiece{1, Piece{2, 3, 4, []byte{5}, []byte{6}}}, &RelayedPiece{1, Piece{2, 3, 4, []byte{5}, []byte{6}}},
 	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false, 0, stance}, []byte{4}},
 	&EarlyShare{1, [32]byte{2}, [96]byte{3}}, &HeldParts{1, true, 2, []byte{3}}, &MaskPart{1, 2, []byte{3}, []byte{4}},
+	&WantSignatures{true, []byte{1}}, &SlipSignatures{[]SlipSignature{{[32]byte{1}, [48]byte{2}}}},
 }
 
 var stance = version.Stance{Oldest: 7, Newest: 8, Limit: 9, Switch: version.Switch{Protocol: 10, From: 11}}
