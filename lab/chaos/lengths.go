@@ -116,6 +116,8 @@ var lengths = map[string]int{
 	"askers":              54,
 	"garbage":             54,
 	"key-updates":         54,
+	"postmarks":           55,
+	"bad-postmarks":       55,
 	"bad-masks":           53,
 	"bad-parts":           53,
 	"masks-only":          53,

@@ -49,6 +49,10 @@
 // there. Votes in that committee no longer count then, and it can fork only if a quorum is left to sign a certificate.
 // See handovers.go. notices.go is a model of its own, for what resumes can do to blocks and handovers.
 //
+// # Postmarks
+//
+// postmarks.go is a model of its own, with clocks. It has one committee, since only that of a slip's round can sign it.
+//
 // # Liveness
 //
 // From every state the model plays the plain way forward, with all earlier answers lost, and sees

@@ -126,9 +126,13 @@ func (s *simulation) checkSent(p *process, message wire.Message, to []int) {
 		}
 	case *wire.EarlyShare:
 		s.checkEarlyShare(p, m.Round, m.Key)
+		p.letGo = max(p.letGo, m.Round)
+	case *wire.SlipSignatures:
+		s.checkSlipSignatures(p, m)
 	case *wire.RevealedShares:
 		for i := range uint64(len(m.Points) / curve.WideG1Size) {
 			s.checkShare(p, m.First+i)
+			p.letGo = max(p.letGo, m.First+i)
 		}
 	}
 }

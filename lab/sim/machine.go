@@ -171,6 +171,7 @@ type process struct {
 	cancel   context.CancelFunc
 	ended    chan struct{}
 
+	letGo     uint64 // the newest round whose share it has sent, in either form
 	inspected store.Head
 	heard     map[int]signstate.Position // each member's last vote to arrive, if the committee never changes
 }

@@ -10,6 +10,7 @@
 //	requests.go   how operators change the keys, the members and the timing
 //	handovers.go  the scripts that attack a handover, and what must hold of old keys
 //	draws.go      how organisers register draws, how colluders attack that, and what must hold of it
+//	postmarks.go  how slips are brought, and what must hold of their signatures
 //	olddisks.go   the scripts that attack with old signing records, and with silence towards lost ones
 //	guard.go      the script in which members have the guard against old disks
 //	guests.go     the script in which they have mirrors too
@@ -87,6 +88,11 @@ const (
 	earlyDraw  = "early-draw"  // its round could have been known before its claim was fixed, or before closing
 	lostClaim  = "lost-claim"
 	censored   = "censored" // an honest member's claim does not get into a block
+
+	lateSlip      = "late-slip"   // one is signed whose round may be known
+	doubleSlip    = "double-slip" // a key's round or numbers are signed twice
+	wrongPostmark = "wrong-postmark"
+	noPostmark    = "no-postmark"
 )
 
 // A simulation is the state of one schedule. Its script runs on one goroutine,
@@ -111,6 +117,7 @@ type simulation struct {
 	guests       []*guest
 	operators
 	organisers
+	offices
 	network
 	ledger
 	losses
@@ -131,7 +138,7 @@ func Run(t *testing.T, seed uint64, dir string, verbose bool) (result Result) {
 		s := &simulation{
 			plan: p, random: rand.New(rand.NewPCG(seed, 1)), dir: dir, lineage: p.AtGenesis(),
 			began: time.Now(), verbose: verbose, network: newNetwork(), ledger: newLedger(), organisers: newOrganisers(seed),
-			result: Result{Seed: seed, Counts: map[string]int{}}, trace: fnv.New64a(),
+			result: Result{Seed: seed, Counts: map[string]int{}}, trace: fnv.New64a(), offices: newOffices(seed),
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -268,6 +275,7 @@ func (s *simulation) runScript() {
 	s.checkOldKeys()
 	s.checkDraws()
 	s.checkStores()
+	s.owePostmark()
 }
 
 // runUntil lets the members run until done reports true, or the limit has passed.
@@ -278,6 +286,7 @@ func (s *simulation) runUntil(limit time.Duration, done func() bool) bool {
 		s.unlocked(synctest.Wait)
 		s.inspect()
 		s.organise()
+		s.bringSlips()
 		if s.over {
 			panic(ended{})
 		}

@@ -23,7 +23,8 @@ type release struct {
 
 // drops reports whether a kind of message is unknown to the release.
 func (r release) drops(kind string) bool {
-	return r.old && (strings.Contains(kind, "Piece") || strings.Contains(kind, "Part") || kind == "EarlyShare")
+	return r.old && (strings.Contains(kind, "Piece") || strings.Contains(kind, "Part") || kind == "EarlyShare" ||
+		kind == "WantSignatures" || kind == "SlipSignatures")
 }
 
 func (s *simulation) oldRelease() release {

@@ -109,6 +109,12 @@ func (c *Collector) Add(member int, signature []byte) {
 	}
 }
 
+// Drop ends a member's try, as if its signature had been found wrong.
+func (c *Collector) Drop(member int) {
+	c.tried[member] = true
+	delete(c.held, member)
+}
+
 // Sum returns a valid sum, or nil if too few have signed. It checks single
 // signatures only if the sum fails, and none of them twice.
 func (c *Collector) Sum() []byte {

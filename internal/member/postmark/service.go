@@ -38,18 +38,36 @@ type Service struct {
 	// Signed counts the signatures that this member has given, and Liars the wrong signers that it has found.
 	Signed, Liars atomic.Uint64
 
-	listed, unlisted, answers *inbox.Inbox
-	requests                  chan Request
+	book             *Book
+	listed, unlisted line
+	answers          *inbox.Inbox
+	requests         chan Request
+}
 
-	mu   sync.Mutex
-	book *Book
+// A line is the slips of one kind that wait to be signed: other sponsors', and this member's own.
+type line struct {
+	asks    *inbox.Inbox
+	notices <-chan inbox.Notice
+	own     chan func()
+}
+
+func newLine() line {
+	asks := inbox.New(account.Rest)
+	return line{asks, asks.C, make(chan func(), slips.Unlisted)}
+}
+
+func (s *Service) lineOf(listed bool) line {
+	if listed {
+		return s.listed
+	}
+	return s.unlisted
 }
 
 // New returns a service that does nothing until it is run.
 func New(cfg Config) *Service {
 	s := &Service{
-		Config: cfg, book: NewBook(cfg.Chain), requests: make(chan Request, slips.Unlisted),
-		listed: inbox.New(account.Rest), unlisted: inbox.New(account.Rest), answers: inbox.New(account.Rest),
+		Config: cfg, book: NewBook(cfg.Chain), requests: make(chan Request, 4*slips.Unlisted),
+		listed: newLine(), unlisted: newLine(), answers: inbox.New(account.Rest),
 	}
 	s.Desk = slips.NewDesk(cfg.Chain.Params, cfg.Listed, cfg.Now, s.gather)
 	return s
@@ -57,21 +75,17 @@ func New(cfg Config) *Service {
 
 // Deliver queues a peer's message, or drops it if that peer is over budget.
 func (s *Service) Deliver(ctx context.Context, from int, m wire.Message, size int) {
-	switch want, ok := m.(*wire.WantSignatures); {
-	case !ok:
+	if want, ok := m.(*wire.WantSignatures); !ok {
 		s.answers.Offer(ctx, from, m, size)
-	case len(want.Slips) > perMessage*spec.SignedSlipSize:
-	case want.Listed:
-		s.listed.Offer(ctx, from, m, size)
-	default:
-		s.unlisted.Offer(ctx, from, m, size)
+	} else if len(want.Slips) <= perMessage*spec.SignedSlipSize {
+		s.lineOf(want.Listed).asks.Offer(ctx, from, m, size)
 	}
 }
 
 // Run returns when ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var both sync.WaitGroup
-	both.Go(func() { s.answerSponsors(ctx) })
+	both.Go(func() { s.signAll(ctx) })
 	both.Go(func() { s.sponsor(ctx) })
 	both.Wait()
 }
@@ -82,22 +96,26 @@ func (s *Service) awaitOffPeak(ctx context.Context) {
 	}
 }
 
-func (s *Service) answerSponsors(ctx context.Context) {
+// signAll is the only goroutine that touches the book. It takes nothing unlisted while anything listed waits.
+func (s *Service) signAll(ctx context.Context) {
 	for ctx.Err() == nil {
-		from, others := s.listed, s.unlisted.C
-		if len(s.listed.C) > 0 {
-			others = nil
+		var unlisted line // whose channels are nil
+		if len(s.listed.notices)+len(s.listed.own) == 0 {
+			unlisted = s.unlisted
 		}
-		var notice inbox.Notice
+		var work func()
 		select {
 		case <-ctx.Done():
 			return
-		case notice = <-s.listed.C:
-		case notice = <-others:
-			from = s.unlisted
+		case work = <-s.listed.own:
+		case work = <-unlisted.own:
+		case notice := <-s.listed.notices:
+			work = func() { _ = s.listed.asks.Handle(notice, s.answer) } // which never fails
+		case notice := <-unlisted.notices:
+			work = func() { _ = unlisted.asks.Handle(notice, s.answer) }
 		}
 		s.awaitOffPeak(ctx)
-		_ = from.Handle(notice, s.answer) // which never fails
+		work()
 	}
 }
 
@@ -123,8 +141,6 @@ func (s *Service) answer(peer int, m wire.Message) error {
 func (s *Service) sign(
 	sponsorIn func(*roster.Seat) (int, bool), listed bool, slip spec.SignedSlip,
 ) (seat *roster.Seat, signature Signature, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	at := s.Standing() // first, since it says up to which round the committee is sure
 	if seat = s.Roster.SeatIn(s.Chain.CommitteeOfRound(slip.Round)); seat == nil {
 		return nil, signature, slips.ErrUnready
@@ -141,17 +157,27 @@ func (s *Service) sign(
 
 // gather is the desk's source.
 func (s *Service) gather(slip spec.SignedSlip, listed bool) (spec.Postmark, error) {
-	seat, own, err := s.sign(func(seat *roster.Seat) (int, bool) { return seat.Self, true }, listed, slip)
-	if err != nil {
-		return nil, err
-	}
-	done, requests, over := make(chan spec.Postmark, 1), s.requests, time.After(slips.Patience)
-	for {
+	done, refused := make(chan spec.Postmark, 1), make(chan error, 1)
+	begin := func() {
+		seat, own, err := s.sign(func(seat *roster.Seat) (int, bool) { return seat.Self, true }, listed, slip)
+		if err != nil {
+			refused <- err
+			return
+		}
 		select {
-		case requests <- Request{seat, slip, listed, own, func(p spec.Postmark) { done <- p }}:
-			requests = nil
+		case s.requests <- Request{seat, slip, listed, own, func(p spec.Postmark) { done <- p }}:
+		default:
+			refused <- slips.ErrFull
+		}
+	}
+	for queue, over := s.lineOf(listed).own, time.After(slips.Patience); ; {
+		select {
+		case queue <- begin:
+			queue = nil
 		case postmark := <-done:
 			return postmark, nil
+		case err := <-refused:
+			return nil, err
 		case <-over:
 			return nil, slips.ErrNoQuorum
 		}
@@ -172,6 +198,9 @@ func (s *Service) sponsor(ctx context.Context) {
 			s.awaitOffPeak(ctx)
 			for range len(s.requests) {
 				m.Begin(<-s.requests, s.Now())
+			}
+			for range len(s.answers.C) { // so that a listed slip can pass those that are ready
+				_ = s.answers.Handle(<-s.answers.C, receive)
 			}
 			m.Step(s.Now())
 			continue

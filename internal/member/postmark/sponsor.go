@@ -40,12 +40,11 @@ type Sponsor struct {
 
 type gathering struct {
 	Request
-	hash    spec.Hash
-	endsAt  time.Time
-	heard   map[int]bool      // by member; each has one try
-	unadded map[int]Signature // of those, the ones that the sum lacks
-	sum     *multisig.Collector
-	usable  int // signatures that are not known to be wrong
+	hash   spec.Hash
+	endsAt time.Time
+	heard  map[int]Signature // by member; each has one try
+	wrong  int               // how many of those are known to be wrong
+	sum    *multisig.Collector
 }
 
 // NewSponsor returns a sponsor that tells onLiar of each wrong signer that it finds.
@@ -58,8 +57,8 @@ func (s *Sponsor) Begin(r Request, now time.Time) {
 	maps.DeleteFunc(s.open, func(_ spec.Hash, g *gathering) bool { return now.After(g.endsAt) })
 	g := &gathering{
 		Request: r, hash: r.Slip.Hash(r.Seat.Chain().Hash()), endsAt: now.Add(slips.Patience),
-		heard: map[int]bool{}, unadded: map[int]Signature{},
-		sum: r.Seat.SigningKeys().NewCollector(spec.PostmarkTag, r.Seat.PostmarkMessage(r.Slip.Slip)),
+		heard: map[int]Signature{},
+		sum:   r.Seat.SigningKeys().NewCollector(spec.PostmarkTag, r.Seat.PostmarkMessage(r.Slip.Slip)),
 	}
 	s.open[g.hash], s.unsent = g, append(s.unsent, g)
 	s.take(g, r.Seat.Self, r.Own)
@@ -69,7 +68,7 @@ func (s *Sponsor) Begin(r Request, now time.Time) {
 func (s *Sponsor) Receive(from int, m *wire.SlipSignatures) {
 	for _, signed := range m.Signatures {
 		if g := s.open[signed.Slip]; g != nil {
-			if member, ok := g.Seat.Member(from); ok && !g.heard[member] {
+			if member, ok := g.Seat.Member(from); ok {
 				s.take(g, member, signed.Signature)
 			}
 		}
@@ -77,8 +76,11 @@ func (s *Sponsor) Receive(from int, m *wire.SlipSignatures) {
 }
 
 func (s *Sponsor) take(g *gathering, member int, signature Signature) {
-	g.heard[member], g.unadded[member] = true, signature
-	if g.usable++; g.usable < g.Seat.Quorum() || slices.Contains(s.ready, g) {
+	if _, again := g.heard[member]; again {
+		return
+	}
+	g.heard[member] = signature
+	if len(g.heard)-g.wrong < g.Seat.Quorum() || slices.Contains(s.ready, g) {
 		return
 	}
 	place := len(s.ready)
@@ -121,23 +123,21 @@ func (s *Sponsor) Step(now time.Time) {
 }
 
 // add sums what a gathering holds. Liars are left out only now, so that one search serves all the slips that wait.
-func (s *Sponsor) add(g *gathering, now time.Time) (sum []byte) {
-	known := g.sum.Wrong()
-	for member, signature := range g.unadded {
-		if now.Before(s.liarUntil[g.Seat.Members[member].Name]) {
-			g.usable--
+func (s *Sponsor) add(g *gathering, now time.Time) []byte {
+	isLiar := func(member int) bool { return now.Before(s.liarUntil[g.Seat.Members[member].Name]) }
+	for member, signature := range g.heard {
+		if isLiar(member) {
+			g.sum.Drop(member)
 		} else {
 			g.sum.Add(member, signature[:])
 		}
 	}
-	clear(g.unadded)
-	sum = g.sum.Sum()
-	for _, member := range slices.Sorted(slices.Values(g.sum.Wrong())) {
-		if name := g.Seat.Members[member].Name; !slices.Contains(known, member) {
-			g.usable--
-			s.liarUntil[name] = now.Add(liarPenalty)
-			s.onLiar(name)
-		}
+	sum, wrong := g.sum.Sum(), g.sum.Wrong()
+	g.wrong = len(wrong)
+	for _, member := range slices.DeleteFunc(wrong, isLiar) {
+		name := g.Seat.Members[member].Name
+		s.liarUntil[name] = now.Add(liarPenalty)
+		s.onLiar(name)
 	}
 	return sum
 }
