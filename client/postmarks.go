@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -26,7 +27,7 @@ func (c *Client) Postmark(ctx context.Context, signed []byte) ([]byte, error) {
 		return nil, err
 	}
 	slip, _ := beacon.ParseSlip(s.Slip.Bytes()) // it has just been parsed
-	return ask(ctx, c, query[[]byte]{
+	postmark, err := ask(ctx, c, query[[]byte]{
 		what: fmt.Sprint("a postmark for round ", s.Round), path: fmt.Sprintf("/v1/postmarks?slip=%x", signed),
 		limit: maxRound, post: true, patience: postmarkPatience, thorough: true,
 		check: func(ctx context.Context, server string, body []byte) ([]byte, error) {
@@ -38,4 +39,23 @@ func (c *Client) Postmark(ctx context.Context, signed []byte) ([]byte, error) {
 				return postmark, c.chain.VerifyPostmark(slip, postmark)
 			})
 		}})
+	faults, _ := errors.AsType[failures](err)
+	refusers := map[string]bool{}
+	for _, fault := range faults {
+		if server, ok := fault.(*ServerError); ok && errors.As(fault, new(usedSlip)) {
+			refusers[server.URL] = true
+		}
+	}
+	if 2*len(refusers) > len(c.servers) {
+		return nil, fmt.Errorf("%w: %w", ErrSlipUsed, err)
+	}
+	return postmark, err
 }
+
+// ErrSlipUsed reports that over half of the servers say that a slip's key has used its round or its numbers.
+var ErrSlipUsed = errors.New("the slip's round or numbers are said to be used")
+
+// A usedSlip is one server's word for that.
+type usedSlip struct{ error }
+
+func (u usedSlip) Unwrap() error { return u.error }

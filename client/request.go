@@ -184,6 +184,8 @@ func (a *answer) refusal() ([]byte, error) {
 	}
 	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden {
 		return nil, noSuchFile{err}
+	} else if response.StatusCode == http.StatusConflict {
+		return nil, usedSlip{err}
 	} else if c := a.line.client; path == latestPath && problem.Held > 0 && problem.Held < c.oldestCurrent() {
 		return nil, staleRefusal{err, c.servers[a.line.server], problem.Held}
 	}

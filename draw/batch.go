@@ -48,6 +48,7 @@ type part struct {
 	Closes int64 `json:"closes"`
 	Rules
 	Entrants *Summary `json:"entrants,omitempty"`
+	Order    string   `json:"order,omitempty"`
 	Check    uint32   `json:"check"` // the start of the leaf, so that a damaged plan is never registered
 }
 
@@ -78,10 +79,12 @@ func (b *Batch) Len() int {
 
 // Add gives a plan the next position, and returns that. The list is as for [Organiser.Plan].
 func (b *Batch) Add(rules Rules, list *List, closes time.Time) (int, error) {
-	p := part{Closes: closes.Unix(), Rules: rules.clone()}
-	if list != nil {
-		p.Entrants = new(list.summary)
-	}
+	return b.AddOrder("", rules, list, closes)
+}
+
+// AddOrder is [Batch.Add], and keeps the seller's name for the sale. No ticket shows that.
+func (b *Batch) AddOrder(order string, rules Rules, list *List, closes time.Time) (int, error) {
+	p := part{Closes: closes.Unix(), Rules: rules.clone(), Entrants: list.summaryOrNil(), Order: order}
 	if closes.Nanosecond() != 0 || p.Closes < 0 || closes.UTC().Year() > 9999 {
 		return 0, errors.New("a ticket closes at a whole second of the years 1970 to 9999")
 	}
@@ -142,11 +145,14 @@ func (b *Batch) Has(position int, rules Rules, list *List) bool {
 		return false
 	}
 	t, leaf := b.at(position)
-	p := partPlan(rules, nil, t.Salt)
-	if list != nil {
-		p.Entrants = &list.summary
-	}
-	return p.checkPart(nil) == nil && partLeaf(t.Chain, t.Code, p) == leaf
+	return leaf != beacon.Hash{} && t.Has(rules, list)
+}
+
+// Order returns what [Batch.AddOrder] was given for a position.
+func (b *Batch) Order(position int) string {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.parts[position].Order
 }
 
 // Ticket returns the signed ticket at a position below [Batch.Len]. Save the batch before you give one out.

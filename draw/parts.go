@@ -24,6 +24,7 @@ type Status string
 const (
 	Pending    Status = "pending"    // no block so far has its claim
 	Registered Status = "registered" // its series or batch is registered, and its round has not been seen
+	Postmarked Status = "postmarked" // its postmark is true, and its round has not been seen
 	Drawn      Status = "drawn"
 	Withheld   Status = "withheld" // its organiser did not register it, or has not shown its path
 	Void       Status = "void"     // its series was registered only after the block of its round
@@ -35,6 +36,8 @@ type Answer struct {
 	Status Status    `json:"status"`
 	Why    string    `json:"why,omitempty"` // it is withheld or void
 	Closes time.Time `json:"closes"`
+	// Postmarked reports a ticket that rests on its postmark. It is not registered: no server holds its batch.
+	Postmarked bool `json:"postmarked,omitempty"`
 	// AsOf is how far a pending answer reaches. If that is past, the servers are behind or lying.
 	AsOf      time.Time   `json:"as_of,omitzero"`
 	Organiser beacon.Hash `json:"organiser,omitzero"`
@@ -43,7 +46,7 @@ type Answer struct {
 	// Rules are known from the ticket, or from a series' claim, which holds no title.
 	Rules    *Rules   `json:"rules,omitempty"`
 	Entrants *Summary `json:"entrants,omitempty"`
-	// Proved reports that the claim is shown to hold this draw, so that nothing is left to withhold.
+	// Proved reports that the claim or the slip is shown to hold this draw, so that nothing is left to withhold.
 	Proved bool `json:"proved"`
 	// Signed reports that a withheld ticket has its organiser's signature, which shows who is to blame.
 	Signed bool `json:"signed,omitempty"`
@@ -56,11 +59,12 @@ type Answer struct {
 	Owed *Result `json:"owed,omitempty"`
 }
 
-// Parts is what a verified stamp says of a series or a batch. It answers for any number of
-// their tickets with no further check of the beacon's signatures, and is safe for concurrent use.
+// Parts is what a verified stamp says of a series or a batch, or a verified postmark of a slip. It answers for any
+// number of their tickets with no further check of the beacon's signatures, and is safe for concurrent use.
 type Parts struct {
 	chain  *beacon.Chain
-	stamp  *beacon.Stamp
+	stamp  *beacon.Stamp // nil for a slip
+	slip   *postmarkedSlip
 	claim  *registry.Claim // nil if the stamp has none
 	hash   spec.Hash
 	series *Ticket // the rules and the timetable, if the claim is of a series
@@ -96,7 +100,7 @@ type Query struct {
 	// Code must be the one that the user had before its closing second, and never one from a receipt:
 	// an organiser can give one plan many positions, and show the receipt that it likes.
 	Code Code
-	// Ticket is the ticket or its receipt. A draw of a series needs neither.
+	// Ticket is the ticket or its receipt. A draw of a series needs neither, and a postmarked one must have one.
 	Ticket *Ticket
 	// List is needed for the result of a draw among entrants.
 	List *List
@@ -104,10 +108,17 @@ type Query struct {
 
 // RoundOf returns the number of a ticket's round, or 0 if the stamp gives it none.
 func (p *Parts) RoundOf(c Code) uint64 {
-	if a, err := p.place(c); err == nil && c.ID() == p.stamp.ID {
+	if a, err := p.place(c); err == nil && p.covers(c) {
 		return a.Round
 	}
 	return 0
+}
+
+func (p *Parts) covers(c Code) bool {
+	if p.slip != nil {
+		return c.code.Slip == p.hash
+	}
+	return !c.Postmarked() && c.ID() == p.stamp.ID
 }
 
 // Answer says what has become of a ticket. The round is the verified one of [Parts.RoundOf], or nil before it comes.
@@ -131,9 +142,9 @@ func (p *Parts) Answer(q Query, round *beacon.Round) (*Answer, error) {
 		a.Rules, a.Entrants = new(t.Rules.clone()), t.Entrants
 	}
 	if a.Status == Registered && t != nil {
-		a.Proved = t.Series != nil || registry.HoldsPart(p.claim, q.Code.code.Part, leaf, t.Path)
+		a.Proved = t.Series != nil || registry.HoldsPart(p.claim.Root, p.claim.Count, q.Code.code.Part, leaf, t.Path)
 	}
-	if a.Status == Registered && round != nil {
+	if a.Round != 0 && round != nil {
 		if err := p.draw(a, t, q.List, round); err != nil {
 			return nil, err
 		}
@@ -152,18 +163,23 @@ func (p *Parts) checkQuery(q Query) (leaf beacon.Hash, _ error) {
 	switch err := q.Code.CheckChain(p.chain.Hash()); {
 	case err != nil:
 		return leaf, err
-	case q.Code.ID() != p.stamp.ID:
-		return leaf, invalid("stamp", errors.New("it is not of the ticket's series or batch"))
+	case t != nil && t.Code != q.Code:
+		return leaf, invalid("ticket", fmt.Errorf("the file is of another ticket, %v", t.Code))
+	case !p.covers(q.Code):
+		return leaf, invalid("proof", errors.New("it is not of the ticket's series, batch or slip"))
+	case t == nil && p.slip != nil:
+		return leaf, ErrNeedTicket
 	case t == nil && q.List != nil:
 		return leaf, invalid("list", errors.New("only the ticket's file can show which list it binds"))
 	case t == nil:
 		return leaf, nil
-	case t.Code != q.Code:
-		return leaf, invalid("ticket", fmt.Errorf("the file is of another ticket, %v", t.Code))
 	case t.Chain != p.chain.Hash():
 		return leaf, fmt.Errorf("%w: the ticket is for the chain %v", beacon.ErrWrongChain, t.Chain)
 	}
 	leaf, err := t.check()
+	if err == nil && p.slip != nil {
+		err = p.checkPostmark(t)
+	}
 	if err == nil && q.List != nil {
 		err = t.plan().CheckList(q.List)
 	}
@@ -172,6 +188,9 @@ func (p *Parts) checkQuery(q Query) (leaf beacon.Hash, _ error) {
 
 // place gives the answer that follows from the code and the stamp alone.
 func (p *Parts) place(c Code) (*Answer, error) {
+	if p.slip != nil {
+		return p.placeOnSlip(c)
+	}
 	a := &Answer{Code: c, Closes: c.Closes(), Status: Withheld}
 	if p.claim != nil {
 		a.Organiser = p.claim.Organiser
@@ -197,7 +216,7 @@ func (p *Parts) place(c Code) (*Answer, error) {
 	return a, nil
 }
 
-// draw completes the answer for a registered ticket whose round has come.
+// draw completes the answer for a ticket whose round has come.
 func (p *Parts) draw(a *Answer, t *Ticket, list *List, round *beacon.Round) error {
 	if round.Chain() != p.chain.Hash() || round.Number != a.Round {
 		return invalid("round", fmt.Errorf("it is not round %d of the ticket's chain", a.Round))
@@ -209,6 +228,9 @@ func (p *Parts) draw(a *Answer, t *Ticket, list *List, round *beacon.Round) erro
 			return err
 		}
 		part := curve.Hash("part-seed", p.hash[:], u64(uint64(a.Code.Part())))
+		if p.slip != nil {
+			part = curve.Hash("slip-seed", p.hash[:], u64(a.Code.Number()-p.slip.First))
+		}
 		result = new(plan.result(newChooser(seed(part, round.Randomness)), list, 0))
 	}
 	if t != nil && t.Result != nil {

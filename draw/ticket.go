@@ -16,7 +16,7 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/strictjson"
 )
 
-// A Code names one draw of a series or a batch, and fixes its chain, its closing second and all of its plan.
+// A Code names one draw of a series, a batch or a slip, and fixes its chain, its closing second and all of its plan.
 // It shows a draw to be fair only to those who had it before that second.
 type Code struct{ code registry.Code }
 
@@ -47,13 +47,19 @@ func (c *Code) UnmarshalText(text []byte) (err error) {
 // Closes returns the closing second, at which nobody can yet know the draw's value.
 func (c Code) Closes() time.Time { return time.Unix(c.code.Closes, 0).UTC() }
 
-// Part returns the draw's position in its series or batch, from 0.
+// Part returns the draw's position in its series or batch, from 0. A postmarked ticket has a Number instead.
 func (c Code) Part() int { return int(c.code.Part) }
+
+// Postmarked reports a ticket that is not registered, and whose file holds the proof of its age. It has no ID.
+func (c Code) Postmarked() bool { return c.code.OnSlip() }
+
+// Number returns a postmarked ticket's number among all of its organiser's, from 0.
+func (c Code) Number() uint64 { return c.code.Number }
 
 // ID returns the ID under which the whole series or batch is looked up. It names no draw, so show users the code.
 func (c Code) ID() beacon.DrawID { return beacon.DrawID(c.code.ID) }
 
-// InBatch is false for a draw of a series.
+// InBatch is false for a draw of a series or a slip.
 func (c Code) InBatch() bool { return c.code.Leaf != [20]byte{} }
 
 // CheckChain wraps [beacon.ErrWrongChain] unless the code names the chain with this hash.
@@ -69,7 +75,7 @@ func (c Code) earliest(chain *beacon.Chain) uint64 {
 	return chain.RoundAt(c.Closes().Add(Notice(chain)-time.Millisecond)) + 1
 }
 
-// A Ticket is the plan of one draw in a series or a batch. With a Result, and in a batch a Path, it is
+// A Ticket is the plan of one draw in a series, a batch or a slip. With a Result, and but for a series a Path, it is
 // that draw's receipt. Those two are only the organiser's word until [Parts.Answer] has checked them.
 type Ticket struct {
 	Code Code `json:"ticket"`
@@ -80,6 +86,7 @@ type Ticket struct {
 	Salt      beacon.Hash   `json:"salt"`
 	Series    *Series       `json:"series,omitempty"`
 	Batch     *beacon.Hash  `json:"batch,omitempty"`     // the label of the batch's claim
+	Slip      *Slip         `json:"slip,omitempty"`      // of a postmarked ticket
 	Signature *Signature    `json:"signature,omitempty"` // by which the organiser owes the path
 	Path      []beacon.Hash `json:"path,omitempty"`
 	Result    *Result       `json:"result,omitempty"`
@@ -131,7 +138,16 @@ var ErrClosed = errors.New("the ticket's closing second has passed")
 // CheckOffer is for a buyer who is handed a ticket at a time, by its own clock. The beacon's newest round is no
 // clock for this, since members who collude may know a round that is overdue. The buyer must still see that the
 // Organiser, the rules and the entrants are those that it agreed to, and that a series is registered.
+//
+// A chain's hash cannot show a postmark to be true, so a postmarked ticket needs [Parts.CheckOffer].
 func (t *Ticket) CheckOffer(chain beacon.Hash, now time.Time) error {
+	if t.Slip != nil {
+		return invalid("ticket", errors.New("it is postmarked, so only a checker that has its chain can accept it"))
+	}
+	return t.checkOffer(chain, now)
+}
+
+func (t *Ticket) checkOffer(chain beacon.Hash, now time.Time) error {
 	leaf, err := t.check()
 	switch {
 	case err != nil:
@@ -156,6 +172,19 @@ func (c Code) CheckOpen(now time.Time) error {
 
 // CheckList is [Plan.CheckList] for a ticket.
 func (t *Ticket) CheckList(list *List) error { return t.plan().CheckList(list) }
+
+// Has reports whether the ticket has this plan.
+func (t *Ticket) Has(rules Rules, list *List) bool {
+	p := partPlan(rules, list.summaryOrNil(), t.Salt)
+	return p.checkPart(nil) == nil && *p.claim() == *t.plan().claim()
+}
+
+func (l *List) summaryOrNil() *Summary {
+	if l == nil {
+		return nil
+	}
+	return new(l.summary)
+}
 
 func (t *Ticket) signs(leaf beacon.Hash) bool {
 	return t.Signature != nil && spec.PrimeOrder(t.Organiser[:]) && ed25519.Verify(t.Organiser[:], leaf[:], t.Signature[:])
@@ -183,26 +212,35 @@ func (p *Plan) checkPart(list *List) error {
 
 // partLeaf binds a plan to its place, so that no leaf can count at another position or in another batch.
 func partLeaf(chain beacon.Hash, c Code, p *Plan) beacon.Hash {
-	const labelOffset = 40
-	return curve.Hash("part", chain[:], c.code.Place(), p.claim().Bytes()[labelOffset:])
+	return curve.Hash("part", chain[:], c.code.Place(), p.partBytes())
 }
+
+// partBytes encodes all of a plan from partPlan.
+func (p *Plan) partBytes() []byte {
+	const labelOffset = 40
+	return p.claim().Bytes()[labelOffset:]
+}
+
+var errOtherPlan = errors.New("its plan is not the one that its code fixes")
 
 // check sees that the ticket's fields give its code. It returns the leaf of a ticket in a batch.
 func (t *Ticket) check() (leaf beacon.Hash, _ error) {
 	p := t.plan()
-	if (t.Series == nil) == (t.Batch == nil) {
-		return leaf, invalid("ticket", errors.New("it must be of either a series or a batch"))
+	if (t.Series == nil) == (t.Batch == nil && t.Slip == nil) || (t.Batch != nil && t.Slip != nil) {
+		return leaf, invalid("ticket", errors.New("it must be of either a series, a batch or a slip"))
 	} else if err := cmp.Or(p.checkPart(nil), t.checkSeries()); err != nil {
 		return leaf, invalid("ticket", err)
+	} else if t.Slip != nil {
+		return leaf, t.checkOnSlip()
 	}
-	want := t.Code.code
+	want := registry.Code{Closes: t.Code.code.Closes, Part: t.Code.code.Part}
 	want.Chain, want.ID = [4]byte(t.Chain[:]), t.terms().ID(spec.Hash(t.Chain))
 	if t.Batch != nil {
 		leaf = partLeaf(t.Chain, t.Code, p)
 	}
 	want.Leaf = [20]byte(leaf[:])
 	if want != t.Code.code || (t.Series != nil && !t.Series.has(t.Code)) {
-		return leaf, invalid("ticket", errors.New("its plan is not the one that its code fixes"))
+		return leaf, invalid("ticket", errOtherPlan)
 	}
 	return leaf, nil
 }

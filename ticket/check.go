@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -17,7 +18,7 @@ import (
 
 // A Report says what a folder is good for.
 type Report struct {
-	// Whole is how many batches have all the draws that the chain holds for them, and Tickets how many those are.
+	// Whole is how many batches have all the draws that their stamps or postmarks hold, and Tickets how many those are.
 	Whole   int `json:"whole"`
 	Tickets int `json:"tickets"`
 	// Waiting is how many are not registered yet. The original may have sold more of these.
@@ -26,31 +27,23 @@ type Report struct {
 	Faults []string `json:"faults"`
 }
 
-// Check compares each batch in an office's folder, or in a backup of one, with its stamp. It sends no claim, writes
-// nothing and takes no lock, so it is safe at any time. It cannot tell of a batch that the folder lacks altogether.
+// Check compares each batch in an office's folder, or in a backup of one, with its stamp or postmark. It sends no claim,
+// writes nothing and takes no lock, so it is safe at any time. It cannot tell of a batch that the folder lacks.
 func Check(ctx context.Context, c *client.Client, organiser *draw.Organiser, dir string) (*Report, error) {
 	f := &folder{dir: dir, organiser: organiser, chain: c.Chain().Hash()}
 	if err := f.checkExists(); err != nil {
 		return nil, err
 	}
-	waiting, err := f.waiting()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	ids, waiting, err := f.allBatches()
+	if err != nil {
 		return nil, err
 	}
-	ids := slices.Collect(maps.Keys(waiting))
-	for _, state := range []string{retiredDir, spareDir} {
-		names, err := f.namesIn(state)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		for name := range names {
-			if id, ok := idIn(name); ok {
-				ids = append(ids, id)
-			}
-		}
+	slips, err := Audit(ctx, c, dir, 0)
+	if err != nil {
+		return nil, err
+	} else if slips.Organiser != (beacon.Hash{}) && slips.Organiser != organiser.Key() {
+		return nil, fmt.Errorf("%w %v", draw.ErrOtherKey, slips.Organiser)
 	}
-	slices.SortFunc(ids, func(a, b beacon.DrawID) int { return bytes.Compare(a[:], b[:]) })
-	ids = slices.Compact(ids)
 	each := make([]Report, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
@@ -63,12 +56,34 @@ func Check(ctx context.Context, c *client.Client, organiser *draw.Organiser, dir
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	all := &Report{Faults: []string{}}
+	all := &Report{Whole: slips.Slips, Tickets: int(slips.Sold), Faults: slips.Faults}
 	for _, r := range each {
 		all.Whole, all.Tickets, all.Waiting = all.Whole+r.Whole, all.Tickets+r.Tickets, all.Waiting+r.Waiting
 		all.Faults = append(all.Faults, r.Faults...)
 	}
 	return all, nil
+}
+
+// allBatches returns the registered batches' IDs in order, and the files of those that are waiting.
+func (f *folder) allBatches() ([]beacon.DrawID, map[beacon.DrawID][]string, error) {
+	waiting, err := f.waiting()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	ids := slices.Collect(maps.Keys(waiting))
+	for _, state := range []string{retiredDir, spareDir} {
+		names, err := f.namesIn(state)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, nil, err
+		}
+		for name := range names {
+			if id, ok := idIn(name); ok {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.SortFunc(ids, func(a, b beacon.DrawID) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(ids), waiting, nil
 }
 
 func (f *folder) check(ctx context.Context, c *client.Client, id beacon.DrawID, waiting []string) (Report, error) {

@@ -1,6 +1,7 @@
 package ticket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,7 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
-// A Checker looks tickets up on one chain. It fetches and verifies each stamp and each round
+// A Checker looks tickets up on one chain. It fetches and verifies each stamp, postmark and round
 // once, however many tickets need them. It is safe for concurrent use, and needs no closing.
 type Checker struct {
 	client *client.Client
@@ -21,6 +22,15 @@ type Checker struct {
 	// A caller who does not wait must not join one who does, so each kind has its own.
 	foundParts, awaitedParts   shared[beacon.DrawID, draw.Parts]
 	foundRounds, awaitedRounds shared[uint64, beacon.Round]
+	slips                      shared[slipKey, draw.Parts]
+}
+
+// A slipKey has the postmark too, so that a false one changes no verdict on another.
+type slipKey struct {
+	chain, organiser, root beacon.Hash
+	round, first           uint64
+	count                  uint32
+	postmark               string
 }
 
 // NewChecker returns a checker for the client's chain. It fails a ticket of another with [beacon.ErrWrongChain].
@@ -28,9 +38,12 @@ func NewChecker(c *client.Client) *Checker { return &Checker{client: c, life: co
 
 // Accept is for a buyer, who pays only if it returns nil. It refuses a ticket whose closing second has passed, by this
 // machine's clock or by any server's latest round. It also refuses one of a batch that is not signed, and one of a
-// series that is not registered in time for it.
+// series that is not registered in time for it. For a postmarked one it needs the postmark and a current round.
 // A ticket that it has accepted can never be void. See that its organiser and plan are those that you agreed to.
 func (k *Checker) Accept(ctx context.Context, t *draw.Ticket) error {
+	if t.Slip != nil {
+		return k.acceptPostmarked(ctx, t)
+	}
 	err := t.CheckOffer(k.client.Chain().Hash(), time.Now())
 	if err == nil && t.Series != nil {
 		err = k.checkRegistered(ctx, t)
@@ -38,11 +51,31 @@ func (k *Checker) Accept(ctx context.Context, t *draw.Ticket) error {
 	if err != nil {
 		return err
 	}
-	lag := k.clockLag(ctx)
-	if ctx.Err() != nil {
-		return ctx.Err()
+	lag, _ := k.clockLag(ctx) // a beacon that has halted, or has not begun, proves nothing about the clock
+	return cmp.Or(ctx.Err(), checkOpen(t.Code, lag))
+}
+
+// acceptPostmarked needs a current round, which shows that the postmark's committee had not retired.
+func (k *Checker) acceptPostmarked(ctx context.Context, t *draw.Ticket) error {
+	parts, err := k.slip(ctx, t)
+	if err == nil {
+		err = parts.CheckOffer(t, time.Now())
 	}
-	err = t.Code.CheckOpen(time.Now().Add(lag)) // the clock is read last, since a server may have drawn its answer out
+	if err != nil {
+		return err
+	}
+	lag, unheard := k.clockLag(ctx)
+	if err := cmp.Or(ctx.Err(), checkOpen(t.Code, lag)); err != nil {
+		return err
+	} else if unheard != nil {
+		return fmt.Errorf("%w: a postmark is trusted only beside a current round: %v", client.ErrUnavailable, unheard)
+	}
+	return parts.CheckOffer(t, time.Now()) // with the lineage that the round has brought
+}
+
+// checkOpen reads the clock, which comes last, since a server may have drawn its answer out.
+func checkOpen(code draw.Code, lag time.Duration) error {
+	err := code.CheckOpen(time.Now().Add(lag))
 	if err != nil && lag > 0 {
 		return fmt.Errorf("%w; this machine's clock is at least %v slow", err, lag.Round(time.Millisecond))
 	}
@@ -52,17 +85,44 @@ func (k *Checker) Accept(ctx context.Context, t *draw.Ticket) error {
 // latestWait is short, since a ticket may close within seconds, and a client may wait for confirmations for ever.
 const latestWait = 2 * time.Second
 
+func (k *Checker) latest(ctx context.Context) (*beacon.Round, error) {
+	ctx, cancel := context.WithTimeout(ctx, latestWait)
+	defer cancel()
+	return k.client.Latest(ctx)
+}
+
 // clockLag also asks for the latest round, since the client's survey may be ten seconds old.
-// A beacon that has halted, or has not begun, proves nothing about the clock.
-func (k *Checker) clockLag(ctx context.Context) (lag time.Duration) {
+// Its error says why there is no current one.
+func (k *Checker) clockLag(ctx context.Context) (lag time.Duration, _ error) {
 	surveyed := make(chan time.Duration, 1)
 	go func() { surveyed <- k.client.ClockLag(ctx) }()
-	brief, cancel := context.WithTimeout(ctx, latestWait)
-	defer cancel()
-	if latest, err := k.client.Latest(brief); err == nil {
+	latest, err := k.latest(ctx)
+	if err == nil {
 		lag = time.Until(latest.Due)
 	}
-	return max(lag, <-surveyed)
+	return max(lag, <-surveyed), err
+}
+
+// slip verifies a ticket's postmark. If that names an unknown committee, its round's seal brings the lineage.
+func (k *Checker) slip(ctx context.Context, t *draw.Ticket) (*draw.Parts, error) {
+	if t == nil || t.Slip == nil {
+		return draw.ReadSlip(k.client.Chain(), t) // which says what is wrong
+	}
+	s := t.Slip
+	key := slipKey{t.Chain, t.Organiser, s.Root, s.Round, s.First, s.Count, string(s.Postmark)}
+	return k.slips.get(ctx, k.life, key, func(ctx context.Context) (*draw.Parts, bool, error) {
+		parts, err := draw.ReadSlip(k.client.Chain(), t)
+		if !errors.Is(err, beacon.ErrUnknownCommittee) {
+			return parts, true, err
+		} else if _, err := k.client.Seal(ctx, key.round); err != nil {
+			return nil, false, fmt.Errorf("cannot learn which committee holds the ticket's round: %w", err)
+		}
+		parts, err = draw.ReadSlip(k.client.Chain(), t)
+		if errors.Is(err, beacon.ErrUnknownCommittee) {
+			err = fmt.Errorf("%w postmark: it is not of the committee that holds its round", beacon.ErrInvalid)
+		}
+		return parts, true, err
+	})
 }
 
 func (k *Checker) checkRegistered(ctx context.Context, t *draw.Ticket) error {
@@ -84,7 +144,7 @@ func (k *Checker) Find(ctx context.Context, q draw.Query) (*draw.Answer, error) 
 	return k.answer(ctx, q, k.parts, k.round)
 }
 
-// Wait is [Checker.Find], but waits for as long as the ticket is pending or registered.
+// Wait is [Checker.Find], but waits for as long as the ticket is pending, registered or postmarked.
 func (k *Checker) Wait(ctx context.Context, q draw.Query) (*draw.Answer, error) {
 	return k.answer(ctx, q, k.finalParts, k.awaitRound)
 }
@@ -92,11 +152,16 @@ func (k *Checker) Wait(ctx context.Context, q draw.Query) (*draw.Answer, error) 
 func (k *Checker) answer(ctx context.Context, q draw.Query,
 	getParts func(context.Context, beacon.DrawID) (*draw.Parts, error),
 	getRound func(context.Context, uint64) (*beacon.Round, error),
-) (*draw.Answer, error) {
+) (_ *draw.Answer, err error) {
 	if err := q.Code.CheckChain(k.client.Chain().Hash()); err != nil {
 		return nil, err
 	}
-	parts, err := getParts(ctx, q.Code.ID())
+	var parts *draw.Parts
+	if q.Code.Postmarked() {
+		parts, err = k.slip(ctx, q.Ticket)
+	} else {
+		parts, err = getParts(ctx, q.Code.ID())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -106,6 +171,8 @@ func (k *Checker) answer(ctx context.Context, q draw.Query,
 	}
 	if err != nil {
 		return nil, err
+	} else if round == nil && q.Code.Postmarked() {
+		_, _ = k.latest(ctx) // for the lineage that its own round would bring
 	}
 	return parts.Answer(q, round)
 }

@@ -1,8 +1,9 @@
-// Package ticket holds many registered draws a second, and looks them up.
+// Package ticket holds many draws a second, and looks them up.
 //
-// A studio opens an [Office], gives each plan to [Office.Submit], and hands the ticket to its player at once.
-// [Office.Result] then waits for the verified result. The office puts the plans in batches, and registers each
-// batch with one claim. A series, such as a year of keno, needs no office: see [draw.Organiser.Series].
+// A studio opens an [Office], gives each order to [Office.Sell], and hands the ticket to its player at once.
+// [Office.Result] then waits for the verified result. The office puts the plans in batches. It has each one
+// postmarked, which gives results in seconds, or registers it with one claim.
+// A series, such as a year of keno, needs no office: see [draw.Organiser.Series].
 //
 // A player's program gives the ticket to [Checker.Accept] before it pays, and the receipt to [Checker.Find].
 // [Chains] finds the chain that a ticket names.
@@ -62,11 +63,16 @@ type Office struct {
 	stop      context.CancelCauseFunc
 	work      sync.WaitGroup
 	pulse     pulse
+	orders    orders
+	counts    counts
+	queued    chan struct{} // tells that the queue is not empty
 
 	mu        sync.Mutex
 	open      *batch // nil until the first plan after a cut
 	batches   map[beacon.DrawID]*batch
 	unstamped map[*batch]bool
+	queue     []*sale               // of plans that await a slip
+	sheets    map[string]*heldSheet // by the names of their files
 }
 
 // Open starts an office that keeps its batches in a folder, which no other may use until this one is closed or its
@@ -83,7 +89,8 @@ func Open(ctx context.Context, c *client.Client, organiser *draw.Organiser, dir 
 		return nil, err
 	}
 	o := &Office{client: c, organiser: organiser, folder: f,
-		batches: map[beacon.DrawID]*batch{}, unstamped: map[*batch]bool{}}
+		batches: map[beacon.DrawID]*batch{}, unstamped: map[*batch]bool{},
+		sheets: map[string]*heldSheet{}, queued: make(chan struct{}, 1)}
 	o.ctx, o.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	o.checker = &Checker{client: c, life: o.ctx}
 	o.since, err = f.occupy()
@@ -97,6 +104,7 @@ func Open(ctx context.Context, c *client.Client, organiser *draw.Organiser, dir 
 		return nil, errors.Join(err, o.Close())
 	}
 	o.work.Go(o.keepTime)
+	o.work.Go(o.cutSlips)
 	return o, nil
 }
 
@@ -117,36 +125,36 @@ func (o *Office) Close() error {
 	return o.folder.lock.release()
 }
 
-// Submit returns the signed ticket for a plan, once that is on the disk. Calls at the same time share one write.
-// The list is as for [draw.Organiser.Plan]. The ticket closes as late as costs no time, and in 5 s at the soonest.
-// It wraps [ErrBusy] while the mirrors give no current round, or the office's claims are not reaching the chain.
+// Submit is [Office.Sell] for a registered ticket, and an order with no ID.
 func (o *Office) Submit(rules draw.Rules, list *draw.List) (*draw.Ticket, error) {
-	if err := o.checkPulse(); err != nil {
-		return nil, err
+	return o.Sell(context.Background(), Order{Rules: rules, List: list})
+}
+
+// SubmitFor is [Office.Submit] for a ticket that closes at a whole second of the caller's choice.
+func (o *Office) SubmitFor(rules draw.Rules, list *draw.List, closes time.Time) (*draw.Ticket, error) {
+	if closes.IsZero() {
+		return nil, draw.ErrClosed
+	}
+	return o.Sell(context.Background(), Order{Rules: rules, List: list, Closes: closes})
+}
+
+// sellInBatch returns a signed ticket once it is on the disk. Calls at the same time share one write.
+func (o *Office) sellInBatch(order Order) (*draw.Ticket, error) {
+	if !order.Closes.IsZero() {
+		return o.sellClosing(order, order.Closes)
 	}
 	chain, now := o.client.Chain(), time.Now()
 	_, round := nextCut(chain, now)
 	closes := max(chain.Due(round).Add(-draw.Notice(chain)).Unix(), now.Add(leastNotice).Unix()+1)
-	t, err := o.sell(rules, list, time.Unix(closes, 0))
+	t, err := o.sellClosing(order, time.Unix(closes, 0))
 	if errors.Is(err, draw.ErrClosed) {
 		return nil, errStalled
 	}
 	return t, err
 }
 
-// SubmitFor is [Office.Submit] for a ticket that closes at a whole second of the caller's choice.
-func (o *Office) SubmitFor(rules draw.Rules, list *draw.List, closes time.Time) (*draw.Ticket, error) {
-	if !closes.After(time.Now()) {
-		return nil, draw.ErrClosed
-	}
-	if err := o.checkPulse(); err != nil {
-		return nil, err
-	}
-	return o.sell(rules, list, closes)
-}
-
-func (o *Office) sell(rules draw.Rules, list *draw.List, closes time.Time) (*draw.Ticket, error) {
-	b, position, err := o.add(rules, list, closes)
+func (o *Office) sellClosing(order Order, closes time.Time) (*draw.Ticket, error) {
+	b, position, err := o.add(order, closes)
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +162,9 @@ func (o *Office) sell(rules draw.Rules, list *draw.List, closes time.Time) (*dra
 	// The disk, or the whole process, may stand still for any time.
 	if err := b.file.save(position); err != nil {
 		return nil, err
-	} else if time.Since(b.begun) > o.blocks(4*longestOpen) {
+	}
+	o.orders.note(order.ID, source{batch: b.id})
+	if time.Since(b.begun) > o.blocks(4*longestOpen) {
 		return nil, errStalled
 	} else if !closes.After(time.Now()) {
 		return nil, draw.ErrClosed
@@ -162,7 +172,7 @@ func (o *Office) sell(rules draw.Rules, list *draw.List, closes time.Time) (*dra
 	return b.file.draws.Ticket(position), nil
 }
 
-func (o *Office) add(rules draw.Rules, list *draw.List, closes time.Time) (*batch, int, error) {
+func (o *Office) add(order Order, closes time.Time) (*batch, int, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.ctx.Err() != nil {
@@ -180,7 +190,7 @@ func (o *Office) add(rules draw.Rules, list *draw.List, closes time.Time) (*batc
 		b.file = o.folder.begin(o.organiser.NewBatch(o.client.Chain(), b.begun))
 		b.id = b.file.draws.ID()
 	}
-	position, err := b.file.draws.Add(rules, list, closes)
+	position, err := b.file.draws.AddOrder(order.ID, order.Rules, order.List, closes)
 	if err == nil {
 		o.open, o.batches[b.id] = b, b
 		o.work.Add(1) // the folder stays locked until the caller has saved the plan
@@ -231,6 +241,7 @@ func (o *Office) keepTime() {
 				delete(o.batches, id)
 			}
 		}
+		o.dropOldSheets()
 		o.mu.Unlock()
 	}
 }
@@ -238,16 +249,23 @@ func (o *Office) keepTime() {
 // Prove waits until a ticket's batch is cut, and returns the ticket with its path. Whoever has that
 // needs nothing more from the organiser, so send it to the player before the round.
 // For a batch that is read from the folder it waits for the stamp, since the file may be an old copy.
+// A postmarked ticket had its path when it was sold.
 func (o *Office) Prove(ctx context.Context, code draw.Code) (*draw.Ticket, error) {
+	return o.prove(ctx, code, false)
+}
+
+func (o *Office) prove(ctx context.Context, code draw.Code, needsStamp bool) (*draw.Ticket, error) {
+	if code.Postmarked() {
+		return o.postmarked(code)
+	}
 	b, err := o.batchOf(code.ID())
 	if err != nil {
 		return nil, err
 	}
-	return o.prove(ctx, b, code, b.cut)
-}
-
-// prove waits for the batch's stamp, unless sooner is closed first.
-func (o *Office) prove(ctx context.Context, b *batch, code draw.Code, sooner <-chan struct{}) (*draw.Ticket, error) {
+	sooner := b.cut
+	if needsStamp {
+		sooner = nil
+	}
 	select {
 	case <-sooner:
 	case <-b.stamped:
@@ -268,11 +286,7 @@ func (o *Office) prove(ctx context.Context, b *batch, code draw.Code, sooner <-c
 // Result waits for the round of a ticket that this folder has given out, and returns its receipt: the ticket
 // with its path and its verified result. The list is the ticket's entrants, or nil. Any call gives the same result.
 func (o *Office) Result(ctx context.Context, code draw.Code, list *draw.List) (*draw.Ticket, error) {
-	b, err := o.batchOf(code.ID())
-	if err != nil {
-		return nil, err
-	}
-	t, err := o.prove(ctx, b, code, nil)
+	t, err := o.prove(ctx, code, true)
 	if err != nil {
 		return nil, err
 	}

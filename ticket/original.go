@@ -115,7 +115,7 @@ func TakeOver(ctx context.Context, dir string) error {
 // checkExists keeps a mistyped name from passing for an office that has sold nothing.
 func (f *folder) checkExists() error {
 	names, err := f.namesIn(".")
-	if err == nil && !names[waitingDir] && !names[retiredDir] && !names[spareDir] {
+	if err == nil && !names[waitingDir] && !names[retiredDir] && !names[spareDir] && !names[slipsDir] {
 		return fmt.Errorf("%s is no office's folder", f.dir)
 	}
 	return err

@@ -35,10 +35,10 @@ func (t PartTree[H]) Path(part uint32) []H {
 	return path
 }
 
-// HoldsPart reports whether a path shows a leaf at a position of a batch's claim. The depth follows from
-// the claim's count. If the path gave it, one position could hold a leaf at each of two depths.
-func HoldsPart[H ~[32]byte](c *Claim, part uint32, leaf H, path []H) bool {
-	if part >= c.Count || len(path) != bits.Len32(c.Count-1) {
+// HoldsPart reports whether a path shows a leaf at a position of a tree with so many. The depth follows from
+// that count. If the path gave it, one position could hold a leaf at each of two depths.
+func HoldsPart[H ~[32]byte](root H, count, part uint32, leaf H, path []H) bool {
+	if part >= count || len(path) != bits.Len32(count-1) {
 		return false
 	}
 	for k, partner := range path {
@@ -48,7 +48,7 @@ func HoldsPart[H ~[32]byte](c *Claim, part uint32, leaf H, path []H) bool {
 			leaf = partNode(partner, leaf)
 		}
 	}
-	return leaf == c.Root
+	return leaf == root
 }
 
 // nodeAt gives zeros as the partner of a last node.

@@ -18,18 +18,21 @@ import (
 // is sent go into the network's next block, unless a later server of that network takes its place.
 // It is late if it is short of CPU, so a test that needs it on time should be in a bubble if it can.
 func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
-	return liveAt(context.Background(), Listen(), network, last)
+	return liveAt(context.Background(), Listen(), network, last, 0)
 }
 
-func liveAt(ctx context.Context, listener net.Listener, network *chaintest.Network, last uint64) (url string, stop func()) {
+// liveAt seals each block so many blocks before its rounds are due.
+func liveAt(
+	ctx context.Context, listener net.Listener, network *chaintest.Network, last, ahead uint64,
+) (url string, stop func()) {
 	chain := network.AtGenesis() // it learns of each handover with its block
 	// On a disk each block would wait for a dozen flushes, and so for whatever else the machine is writing.
 	history := chaintest.Must(store.OpenWindow(chain, Quiet)).Store
 	ctx, cancel := context.WithCancel(ctx)
 	publish := func(until uint64) {
 		for round := history.Head().Round + 1; round <= min(until, last); round++ {
-			if height := network.HeightOf(network.EpochOf(round)); height > history.Head().Sealed {
-				PutSeal(network, history, height)
+			for network.HeightOf(network.EpochOf(round))+ahead > history.Head().Sealed {
+				PutSeal(network, history, history.Head().Sealed+1)
 			}
 			opening := network.Open(round).Proof.Opening
 			select {

@@ -20,7 +20,16 @@ func NewWires(t *testing.T) *Wires {
 
 // Live is [Live] by the bubble's clock.
 func (w *Wires) Live(network *chaintest.Network, last uint64) (url string) {
-	url, stop := liveAt(w.t.Context(), Listen(), network, last)
+	return w.live(network, last, 0)
+}
+
+// LiveAhead is [Wires.Live], but seals each block while the one before it runs, as postmarks need.
+func (w *Wires) LiveAhead(network *chaintest.Network, last uint64) (url string) {
+	return w.live(network, last, 1)
+}
+
+func (w *Wires) live(network *chaintest.Network, last, ahead uint64) (url string) {
+	url, stop := liveAt(w.t.Context(), Listen(), network, last, ahead)
 	w.t.Cleanup(stop)
 	return url
 }
