@@ -57,8 +57,8 @@ type sheetHead struct {
 	Slip      Slip        `json:"slip"`
 }
 
-// NewSheet numbers 1 to [beacon.MaxSlipCount] entries from first, and returns the signed slip for the client's Postmark.
-// Once that has been sent, its round and its numbers are used up, whatever the answer.
+// NewSheet numbers 1 to [beacon.MaxSlipCount] entries from first, and returns the signed slip for the client's
+// Postmark. Once that has been sent, its round and its numbers are used up, whatever the answer.
 func (o *Organiser) NewSheet(chain *beacon.Chain, round, first uint64, entries []*Entry) (_ *Sheet, signed []byte) {
 	s := newSheet(chain, o.Key(), round, first, slices.Clone(entries))
 	return s, s.Slip().Sign(chain.Hash(), o.key)

@@ -39,7 +39,7 @@ func (s *Slip) of(organiser beacon.Hash) beacon.Slip {
 	return beacon.Slip{Organiser: organiser, Round: s.Round, First: s.First, Count: s.Count, Root: s.Root}
 }
 
-// SlipCloses returns the closing second of a round's postmarked tickets, which is the last at which it is surely secret.
+// SlipCloses returns the closing second of a round's postmarked tickets. Until then the round is surely secret.
 func SlipCloses(chain *beacon.Chain, round uint64) time.Time {
 	return secrecy.Until(chain, round).Truncate(time.Second)
 }
@@ -88,7 +88,7 @@ func ReadSlip(chain *beacon.Chain, t *Ticket) (*Parts, error) {
 	return &Parts{chain: chain, slip: s, hash: spec.Hash(s.Hash(t.Chain))}, nil
 }
 
-// checkPostmark verifies again if the file has another postmark, or if a handover may show that its signers had retired.
+// checkPostmark verifies again for another postmark, or if a handover may show that its signers had retired.
 func (p *Parts) checkPostmark(t *Ticket) error {
 	if bytes.Equal(t.Slip.Postmark, p.slip.postmark) && p.chain.NewestCommittee() == p.slip.newest {
 		return nil

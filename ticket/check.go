@@ -27,8 +27,8 @@ type Report struct {
 	Faults []string `json:"faults"`
 }
 
-// Check compares each batch in an office's folder, or in a backup of one, with its stamp or postmark. It sends no claim,
-// writes nothing and takes no lock, so it is safe at any time. It cannot tell of a batch that the folder lacks.
+// Check compares each batch in an office's folder, or in a backup of one, with its stamp or postmark. It sends no
+// claim, writes nothing and takes no lock, so it is safe at any time. It cannot tell of a batch that the folder lacks.
 func Check(ctx context.Context, c *client.Client, organiser *draw.Organiser, dir string) (*Report, error) {
 	f := &folder{dir: dir, organiser: organiser, chain: c.Chain().Hash()}
 	if err := f.checkExists(); err != nil {

@@ -21,7 +21,7 @@ const (
 	mostOrders = 1_000_000
 )
 
-var orderID = regexp.MustCompile(`^[!-~]{0,128}$`)
+var orderID = regexp.MustCompile(`^[!-~]*$`)
 
 // ErrOtherOrder reports an ID that an earlier order had, which asked for something else.
 var ErrOtherOrder = errors.New("the order's ID has been used for another ticket")
@@ -46,12 +46,9 @@ type Order struct {
 // An order with an ID is safe to repeat after any failure, and after a crash. If it has a ticket it gets the same
 // one, which may have closed. That holds for the last day on which the folder sold, up to its newest million orders.
 func (o *Office) Sell(ctx context.Context, order Order) (t *draw.Ticket, err error) {
-	switch {
-	case !orderID.MatchString(order.ID):
-		return nil, errors.New("an order's ID has up to 128 ASCII letters, digits and signs, and no space")
-	case order.Postmarked && !order.Closes.IsZero():
-		return nil, errors.New("a postmarked ticket closes seconds after its sale, so no other time can be chosen")
-	case order.ID == "":
+	if err := order.checkTerms(); err != nil {
+		return nil, err
+	} else if order.ID == "" {
 		return o.sellNew(ctx, order)
 	}
 	// The sale does not end with ctx, since a repeat may be waiting for it.
@@ -69,6 +66,21 @@ func (o *Office) Sell(ctx context.Context, order Order) (t *draw.Ticket, err err
 		return nil, fmt.Errorf("%w, %v", ErrOtherOrder, t.Code)
 	}
 	return t, err
+}
+
+// Check fails for an order that no office would take, so that a caller can see to many before it sells any.
+func (order Order) Check() error {
+	_, err := draw.NewEntry(order.ID, order.Rules, order.List)
+	return cmp.Or(order.checkTerms(), err)
+}
+
+func (order Order) checkTerms() error {
+	if len(order.ID) > 128 || !orderID.MatchString(order.ID) {
+		return errors.New("an order's ID has up to 128 ASCII letters, digits and signs, and no space")
+	} else if order.Postmarked && !order.Closes.IsZero() {
+		return errors.New("a postmarked ticket closes seconds after its sale, so no other time can be chosen")
+	}
+	return nil
 }
 
 func (order Order) fits(t *draw.Ticket) bool {

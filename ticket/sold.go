@@ -114,8 +114,8 @@ type Sale struct {
 	Ticket *draw.Ticket `json:"ticket"`
 }
 
-// Sold lists the tickets in an office's folder that were sold from a time on, and perhaps some that were still open then.
-// The registered ones come first, and then the postmarked ones by number. If after is not nil, it goes on from that code.
+// Sold lists the tickets in an office's folder that were sold from a time on, and perhaps some that were open then.
+// The registered ones come first, and then the postmarked ones by number. If after is not nil, it goes on from there.
 // A file that cannot be read whole gives an error, and the list goes on. Sold writes nothing, and takes no lock.
 func Sold(
 	chain *beacon.Chain, organiser *draw.Organiser, dir string, since time.Time, after *draw.Code,

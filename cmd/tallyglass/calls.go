@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -16,12 +16,13 @@ import (
 	"tallyglass.example/tallyglass/internal/calls"
 	"tallyglass.example/tallyglass/internal/mirror"
 	"tallyglass.example/tallyglass/internal/sys/delay"
-	"tallyglass.example/tallyglass/internal/sys/durable"
-	"tallyglass.example/tallyglass/ticket"
 )
 
 // callFlags make a relay answer the libraries' calls, for programs in other languages.
-type callFlags struct{ address, office string }
+type callFlags struct {
+	address, office string
+	metrics         prometheus.Registerer
+}
 
 func (f *callFlags) addFlags(cmd *cobra.Command) {
 	// Calls give any language hundreds of times the results a second that running a command for each does. They are off
@@ -69,17 +70,12 @@ func (f *callFlags) serve(ctx context.Context, l net.Listener, relay mirror.Conf
 func (f *callFlags) answer(ctx context.Context, l net.Listener, c *client.Client) error {
 	if f.office == "" {
 		return calls.New(c, nil, nil).Serve(ctx, l)
-	} else if err := durable.MkdirAll(f.office); err != nil {
-		return err
 	}
-	organiser, err := readOrganiser(filepath.Join(f.office, officeKey), os.Stderr)
+	organiser, office, err := openOffice(ctx, c, f.office, os.Stderr)
 	if err != nil {
 		return err
-	}
-	office, err := ticket.Open(ctx, c, organiser, filepath.Join(f.office, officeBatches))
-	if err != nil {
-		return fmt.Errorf("--office: %w", err)
 	}
 	defer office.Close()
+	f.metrics.MustRegister(calls.OfficeMetrics(office)...)
 	return calls.New(c, organiser, office).Serve(ctx, l)
 }

@@ -56,9 +56,11 @@ func (f *relayFlags) run(ctx context.Context) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	registry := host.Registry("relay", nil)
+	f.calls.metrics = registry
 	if l != nil {
 		group.Go(func() error { return f.calls.serve(ctx, l, c, f.urls, f.pinned) })
 	}
-	group.Go(func() error { return f.serve(ctx, c, host.Registry("relay", nil)) })
+	group.Go(func() error { return f.serve(ctx, c, registry) })
 	return group.Wait()
 }

@@ -26,9 +26,12 @@ import (
 func ticketCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "ticket",
-		Short: "Register a year of keno or a million draws at once, and check a ticket",
-		Long: `A ticket is one draw of a series or a batch. Its code names its chain, its closing
-second and its plan, and is fair to whoever had it before that second.
+		Short: "Sell quick tickets, register a year of keno or a million draws, and check a ticket",
+		Long: `A ticket is one draw. Its code names its chain, its closing second and its plan, and is
+fair to whoever had it before that second.
+
+"sell" gives postmarked tickets, which are drawn in seconds. "sold" lists an office's
+sales, and "audit" checks its numbers for gaps.
 
 An organiser registers a "series" of like draws, or a "batch" in which each has its
 own plan, and "run" gives the results. "next" prints a series' coming ticket.
@@ -38,10 +41,11 @@ A player gives a ticket to "accept" before paying, and its code to "find" afterw
 "check" tests a backup of an office's folder, and "take-over" makes it the original.`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return errors.New("name a step: series, batch, next, run, accept, find, check or take-over; " +
+			return errors.New("name a step: sell, sold, audit, series, batch, next, run, accept, find, check or take-over; " +
 				`see "tallyglass ticket --help"`)
 		},
 	}
+	cmd.AddCommand(ticketSellCommand(), ticketSoldCommand(), ticketAuditCommand())
 	cmd.AddCommand(ticketSeriesCommand(), ticketBatchCommand(), ticketNextCommand(), ticketRunCommand())
 	cmd.AddCommand(ticketAcceptCommand(), ticketFindCommand(), ticketCheckCommand(), ticketTakeOverCommand())
 	return cmd

@@ -15,12 +15,14 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/ticket"
 )
 
 type ticketFindFlags struct {
 	ticketFlags
 	file, entrants, bundle string
+	save                   string
 	wait                   bool
 	origin                 *verdictReport // of the answer, once there is one
 }
@@ -37,8 +39,8 @@ func ticketAcceptCommand() *cobra.Command {
 		Use:   "accept --chains FILE ticket.json",
 		Short: "Check a ticket before you pay for it",
 		Long: `Accept refuses a ticket whose closing second has passed, by this machine's clock or
-by any mirror's latest round. It also refuses one of a batch that is not signed, and one
-of a series that is not registered for it.
+by any mirror's latest round. It also refuses one of a batch that is not signed, one
+of a series that is not registered for it, and one whose postmark is false.
 Otherwise it shows the plan. See that it is the one that you agreed to, and keep the file.`,
 		Args: oneFile("ticket"),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -64,11 +66,13 @@ func (f *ticketFindFlags) accept(ctx context.Context, path string, w io.Writer) 
 	if err != nil {
 		return err
 	} else if f.json {
-		t.Path = nil // it has not been checked
+		if t.Slip == nil {
+			t.Path = nil // it has not been checked
+		}
 		return f.printTicket(w, t)
 	}
 	describeAnswer(w, &draw.Answer{Code: t.Code, Status: "accepted", Closes: t.Code.Closes(), Organiser: t.Organiser,
-		Rules: &t.Rules, Entrants: t.Entrants})
+		Rules: &t.Rules, Entrants: t.Entrants, Postmarked: t.Slip != nil})
 	fmt.Fprintf(w, "chain     %v\n%v", c.Chain().Hash(), originOf(c.Chain(), nil))
 	return nil
 }
@@ -79,9 +83,11 @@ func ticketFindCommand() *cobra.Command {
 		Use:   "find --chains FILE [--receipt FILE] CODE",
 		Short: "Look a ticket up by its code, and check its receipt",
 		Long: `Give the code that you had before its closing second, and never one from a receipt.
-A draw of a series needs no more. One of a batch needs its receipt. The answers are:
+A draw of a series needs no more. One of a batch needs its receipt, and a postmarked
+one its own file. The answers are:
 
   drawn       with the result (exit status 0)
+  postmarked  with the time of its round (exit status 0)
   registered  with the time of its round (exit status 0, or 3 if a batch's path is owed)
   pending     the mirrors show no claim so far (exit status 3)
   withheld    the organiser did not register it, or owes its receipt (exit status 3)
@@ -97,6 +103,8 @@ If you get no receipt, give the signed ticket in its place, to see the result yo
 			a, err := f.find(cmd, code)
 			if errors.Is(err, draw.ErrNeedList) {
 				return errNoList
+			} else if errors.Is(err, draw.ErrNeedTicket) {
+				return fmt.Errorf("%w; give it with --receipt", err)
 			} else if err != nil {
 				return verdict(err)
 			} else if a.Forged != "" {
@@ -108,7 +116,9 @@ If you get no receipt, give the signed ticket in its place, to see the result yo
 	f.addFlags(cmd)
 	cmd.Flags().StringVar(&f.file, "receipt", "", "a `FILE` that has the ticket or its receipt, alone or among others")
 	cmd.Flags().StringVar(&f.bundle, "bundle", "", "ask no mirror, and take the beacon's proofs from this `FILE`")
-	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait for as long as the ticket is pending or registered")
+	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait for as long as the ticket may still be drawn")
+	cmd.Flags().StringVar(&f.save, "save-bundle", "", "write a postmarked ticket's bundle to this `FILE`, once it is drawn")
+	cmd.MarkFlagsMutuallyExclusive("bundle", "save-bundle")
 	addLineageFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("bundle", "committee")
 	return cmd
@@ -146,6 +156,8 @@ func (f *ticketFindFlags) answer(cmd *cobra.Command, q draw.Query) (_ *draw.Answ
 func (f *ticketFindFlags) findOnline(cmd *cobra.Command, q draw.Query) (*draw.Answer, error) {
 	if cmd.Flags().Changed("lineage") {
 		return nil, errors.New("--lineage goes only with --bundle, since mirrors give their own")
+	} else if f.save != "" && !q.Code.Postmarked() {
+		return nil, errors.New(`--save-bundle is for a postmarked ticket; "ticket run" writes a batch's bundle`)
 	}
 	ctx := cmd.Context()
 	c, err := f.dial(ctx)
@@ -164,7 +176,20 @@ func (f *ticketFindFlags) findOnline(cmd *cobra.Command, q draw.Query) (*draw.An
 	if err == nil {
 		f.origin, err = fetchOrigin(ctx, c, round)
 	}
+	if err == nil && f.save != "" {
+		err = f.saveBundle(c.Chain(), q.Ticket, round)
+	}
 	return a, err
+}
+
+func (f *ticketFindFlags) saveBundle(chain *beacon.Chain, t *draw.Ticket, round *beacon.Round) error {
+	parts, err := draw.ReadSlip(chain, t)
+	if err != nil {
+		return err
+	} else if round == nil {
+		return pending{errors.New("the ticket's round has not come, so there is no bundle yet; add --wait")}
+	}
+	return durable.CreateWhole(f.save, parts.Bundle([]*beacon.Round{round}), 0o644)
 }
 
 // hasValue reports whether an answer rests on its round's value.
@@ -208,6 +233,9 @@ func (f *ticketFindFlags) readList(t *draw.Ticket) (*draw.List, error) {
 
 func describeAnswer(w io.Writer, a *draw.Answer) {
 	fmt.Fprintf(w, "status    %s\nticket    %v\ncloses    %s\n", a.Status, a.Code, a.Closes.Format(beacon.TimeLayout))
+	if a.Postmarked {
+		fmt.Fprintf(w, "postmark  true, on its organiser's ticket number %d\n", a.Code.Number())
+	}
 	if a.Organiser != (beacon.Hash{}) {
 		fmt.Fprintf(w, "organiser %v\n", a.Organiser)
 	}

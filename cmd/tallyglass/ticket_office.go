@@ -13,6 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/ticket"
 )
 
@@ -25,6 +28,24 @@ func officeIn(path string) (batches, key string) {
 		return filepath.Join(path, officeBatches), filepath.Join(path, officeKey)
 	}
 	return path, officeKey
+}
+
+// openOffice opens an --office, and makes the folder and its key if there are none.
+func openOffice(
+	ctx context.Context, c *client.Client, dir string, stderr io.Writer,
+) (*draw.Organiser, *ticket.Office, error) {
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, nil, err
+	}
+	organiser, err := readOrganiser(filepath.Join(dir, officeKey), stderr)
+	if err != nil {
+		return nil, nil, err
+	}
+	office, err := ticket.Open(ctx, c, organiser, filepath.Join(dir, officeBatches))
+	if err != nil {
+		return nil, nil, fmt.Errorf("--office: %w", err)
+	}
+	return organiser, office, nil
 }
 
 func ticketTakeOverCommand() *cobra.Command {
@@ -54,6 +75,12 @@ type ticketCheckFlags struct {
 	json bool
 }
 
+func (f *ticketCheckFlags) addFlags(cmd *cobra.Command) {
+	f.servers.addFlags(cmd)
+	cmd.Flags().StringVar(&f.key, "key", "", "the organiser's secret key `FILE` (default a relay's own, or organiser.key)")
+	cmd.Flags().BoolVar(&f.json, "json", false, "print JSON")
+}
+
 func ticketCheckCommand() *cobra.Command {
 	var f ticketCheckFlags
 	cmd := &cobra.Command{
@@ -68,14 +95,16 @@ It cannot tell of a batch that the folder lacks altogether.`,
 		},
 	}
 	f.addFlags(cmd)
-	cmd.Flags().StringVar(&f.key, "key", "", "the organiser's secret key `FILE` (default a relay's own, or organiser.key)")
-	cmd.Flags().BoolVar(&f.json, "json", false, "print the report as JSON")
 	return cmd
 }
 
 // chainOfOffice picks the chain that the first sound batch names.
 func chainOfOffice(dir string) chainPicker {
 	names, _ := fs.Glob(os.DirFS(dir), "*/*.jsonl*")
+	hours, _ := fs.Glob(os.DirFS(dir), "slips/*")
+	for i := len(hours) - 1; i >= 0 && len(names) == 0; i-- {
+		names, _ = fs.Glob(os.DirFS(dir), hours[i]+"/*")
+	}
 	for _, name := range names {
 		if chain, _ := chainOfBatch(filepath.Join(dir, name)); chain != "" {
 			return withHash(chain)
@@ -84,13 +113,19 @@ func chainOfOffice(dir string) chainPicker {
 	return forDraws
 }
 
-func (f *ticketCheckFlags) check(ctx context.Context, path string, stdout io.Writer) error {
+// read returns what is needed to read an office's folder.
+func (f *ticketCheckFlags) read(ctx context.Context, path string) (*client.Client, *draw.Organiser, string, error) {
 	dir, key := officeIn(path)
 	organiser, err := readBatchKey(cmp.Or(f.key, key))
 	if err != nil {
-		return err
+		return nil, nil, "", err
 	}
 	c, err := f.dialChosen(ctx, chainOfOffice(dir))
+	return c, organiser, dir, err
+}
+
+func (f *ticketCheckFlags) check(ctx context.Context, path string, stdout io.Writer) error {
+	c, organiser, dir, err := f.read(ctx, path)
 	if err != nil {
 		return err
 	}

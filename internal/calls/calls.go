@@ -57,6 +57,7 @@ var calls = map[string]call{
 	"/ticket/submit":   organising(taking((*Server).submit)),
 	"/ticket/prove":    organising(taking((*Server).prove)),
 	"/ticket/result":   organising(taking((*Server).result)),
+	"/ticket/sold":     organising(taking((*Server).sold)),
 	"/ticket/series":   organising(taking((*Server).series)),
 	"/ticket/register": organising(taking((*Server).register)),
 	"/ticket/next":     taking((*Server).nextTicket),
@@ -135,6 +136,8 @@ func statusOf(err error) int {
 	switch {
 	case is(beacon.ErrConflict):
 		return http.StatusBadGateway
+	case has[*fs.PathError](err): // a damaged file is invalid too
+		return http.StatusInternalServerError
 	// A mirror's forgery is invalid too, but is no verdict on what the caller sent.
 	case has[*client.ServerError](err), has[*client.StaleError](err),
 		is(client.ErrUnavailable, client.ErrNotYet, ticket.ErrBusy, ticket.ErrClosed):
@@ -142,10 +145,10 @@ func statusOf(err error) int {
 	case is(beacon.ErrInvalid, beacon.ErrMalformed, beacon.ErrWrongChain, secrecy.ErrTooLate, draw.ErrClosed,
 		draw.ErrRival, ticket.ErrWithheld):
 		return http.StatusUnprocessableEntity
+	case is(ticket.ErrOtherOrder):
+		return http.StatusConflict
 	case has[*http.MaxBytesError](err):
 		return http.StatusRequestEntityTooLarge
-	case has[*fs.PathError](err):
-		return http.StatusInternalServerError
 	}
 	return http.StatusBadRequest
 }

@@ -27,17 +27,48 @@ func organising(answer call) call {
 type submitRequest struct {
 	draw.Rules
 	draw.Names
-	Closes time.Time `json:"closes"`
+	Closes     time.Time `json:"closes"`
+	Order      string    `json:"order"`
+	Postmarked bool      `json:"postmarked"`
 }
 
-func (s *Server) submit(_ context.Context, r submitRequest) (any, error) {
+func (s *Server) submit(ctx context.Context, r submitRequest) (any, error) {
 	list, err := r.List()
 	if err != nil {
 		return nil, err
-	} else if r.Closes.IsZero() {
-		return s.office.Submit(r.Rules, list)
 	}
-	return s.office.SubmitFor(r.Rules, list, r.Closes)
+	order := ticket.Order{ID: r.Order, Rules: r.Rules, List: list, Postmarked: r.Postmarked, Closes: r.Closes}
+	return s.office.Sell(ctx, order)
+}
+
+type soldRequest struct {
+	Since time.Time  `json:"since"`
+	After *draw.Code `json:"after"`
+}
+
+// salesPage is how many sales one answer has.
+const salesPage = 10_000
+
+func (s *Server) sold(_ context.Context, r soldRequest) (any, error) {
+	page := struct {
+		Sales  []ticket.Sale `json:"sales"`
+		More   bool          `json:"more"`
+		Faults []string      `json:"faults"`
+	}{Sales: []ticket.Sale{}, Faults: []string{}}
+	for sale, err := range s.office.Sold(r.Since, r.After) {
+		page.More = len(page.Sales) == salesPage
+		switch {
+		case page.More:
+			return page, nil
+		case err == ticket.ErrNotOurs:
+			return nil, fmt.Errorf("after: %w since that time", err)
+		case err != nil:
+			page.Faults = append(page.Faults, err.Error())
+		default:
+			page.Sales = append(page.Sales, sale)
+		}
+	}
+	return page, nil
 }
 
 type proveRequest struct {
@@ -109,7 +140,9 @@ func (s *Server) acceptTicket(ctx context.Context, r offerRequest) (any, error) 
 	if err == nil {
 		err = s.checker.Accept(ctx, t)
 	}
-	t.Path, t.Result = nil, nil // they have not been checked
+	if t.Slip == nil {
+		t.Path = nil // it has not been checked
+	}
 	return t, err
 }
 
