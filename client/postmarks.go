@@ -13,14 +13,6 @@ import (
 // postmarkPatience is how long a server has for a postmark before others are asked too. It must hear from a quorum.
 const postmarkPatience = 700 * time.Millisecond
 
-const postmarksPath = "/v1/postmarks"
-
-// ErrSlipUsed reports that over half of the servers have refused a slip, because members
-// have signed its key's round or later numbers already. An office that was restored from a backup meets that.
-var ErrSlipUsed = errors.New("this key has used the slip's round or its numbers")
-
-var errSaysUsed = unavailable(errors.New("it says that the slip's round or numbers are used"))
-
 // Postmark returns the verified postmark of a slip that [beacon.Slip.Sign] has signed. Members give one while the slip's
 // round is due in more than a period and at most six, or 12 s if that is longer. It mostly takes under a second.
 //
@@ -35,15 +27,9 @@ func (c *Client) Postmark(ctx context.Context, signed []byte) ([]byte, error) {
 		return nil, err
 	}
 	slip, _ := beacon.ParseSlip(s.Slip.Bytes()) // it has just been parsed
-	used := 0
 	postmark, err := ask(ctx, c, query[[]byte]{
-		what: fmt.Sprint("a postmark for round ", s.Round), path: fmt.Sprintf("%s?slip=%x", postmarksPath, signed),
+		what: fmt.Sprint("a postmark for round ", s.Round), path: fmt.Sprintf("/v1/postmarks?slip=%x", signed),
 		limit: maxRound, post: true, patience: postmarkPatience, thorough: true,
-		onFailure: func(err error) {
-			if err == errSaysUsed {
-				used++
-			}
-		},
 		check: func(ctx context.Context, server string, body []byte) ([]byte, error) {
 			return withLineage(ctx, c, server, body, func(body []byte) ([]byte, error) {
 				postmark, err := spec.ParsePostmark(body)
@@ -53,8 +39,23 @@ func (c *Client) Postmark(ctx context.Context, signed []byte) ([]byte, error) {
 				return postmark, c.chain.VerifyPostmark(slip, postmark)
 			})
 		}})
-	if err != nil && used > len(c.servers)/2 {
+	faults, _ := errors.AsType[failures](err)
+	refusers := map[string]bool{}
+	for _, fault := range faults {
+		if server, ok := fault.(*ServerError); ok && errors.As(fault, new(usedSlip)) {
+			refusers[server.URL] = true
+		}
+	}
+	if 2*len(refusers) > len(c.servers) {
 		return nil, fmt.Errorf("%w: %w", ErrSlipUsed, err)
 	}
 	return postmark, err
 }
+
+// ErrSlipUsed reports that over half of the servers say that a slip's key has used its round or its numbers.
+var ErrSlipUsed = errors.New("the slip's round or numbers are said to be used")
+
+// A usedSlip is one server's word for that.
+type usedSlip struct{ error }
+
+func (u usedSlip) Unwrap() error { return u.error }

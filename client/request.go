@@ -175,8 +175,6 @@ func (a *answer) refusal() ([]byte, error) {
 		return nil, ErrOverdue
 	case problem.Chain != nil:
 		return nil, fmt.Errorf("%w, %v", ErrWrongChain, *problem.Chain)
-	case response.StatusCode == http.StatusConflict && strings.HasPrefix(path, postmarksPath):
-		return nil, errSaysUsed
 	case response.StatusCode == http.StatusBadRequest:
 		return nil, fmt.Errorf("%w: %.200q", errBadRequest, problem.Detail)
 	}
@@ -186,6 +184,8 @@ func (a *answer) refusal() ([]byte, error) {
 	}
 	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden {
 		return nil, noSuchFile{err}
+	} else if response.StatusCode == http.StatusConflict {
+		return nil, usedSlip{err}
 	} else if c := a.line.client; path == latestPath && problem.Held > 0 && problem.Held < c.oldestCurrent() {
 		return nil, staleRefusal{err, c.servers[a.line.server], problem.Held}
 	}
