@@ -22,6 +22,7 @@ import (
 	"tallyglass.example/tallyglass/lab/check"
 	"tallyglass.example/tallyglass/lab/check/history"
 	"tallyglass.example/tallyglass/lab/load"
+	"tallyglass.example/tallyglass/lab/load/draws"
 )
 
 // Config describes a run.
@@ -53,6 +54,8 @@ type Config struct {
 	Faults   []string    // to play in turn under the load, from [FaultNames]; they decide the window
 	// DrawFlood is how many connections send the mirrors bad claims and look-ups. If there are any, every block is full too.
 	DrawFlood int
+	// Shop sells postmarked tickets over the window, if it has a rate.
+	Shop draws.Shop
 	// Cores, if given, are how many the members, the mirrors and the load each get
 	// to themselves, as if they had machines of their own.
 	Cores []int
@@ -127,8 +130,11 @@ func open(c Config) (*bench, error) {
 	if c.Down < 0 || c.Down >= c.Members || c.Clients < 0 {
 		return nil, fmt.Errorf("--down must be 0 to %d, and --clients at least 0", c.Members-1)
 	}
-	if c.DrawFlood+c.Relays+c.TypeScriptClients > 0 && c.Mirrors == 0 {
-		return nil, errors.New("--draw-flood, --relays and --ts-clients need a mirror")
+	if c.Shop.Rate < 0 || c.Shop.Offices < min(1, c.Shop.Rate) || (c.Shop.Rate > 0 && c.Flood) || (c.Shop.Flood != 0 && c.Shop.Rate == 0) {
+		return nil, errors.New("--tickets needs --offices and cannot go with --flood, and --slip-flood needs --tickets")
+	}
+	if c.DrawFlood+c.Shop.Rate+c.Relays+c.TypeScriptClients > 0 && c.Mirrors == 0 {
+		return nil, errors.New("--draw-flood, --tickets, --relays and --ts-clients need a mirror")
 	}
 	if min(c.Upstreams, c.Relays, c.TypeScriptClients, c.Load.Busy, c.Load.List) < 0 {
 		return nil, errors.New("--upstreams, --relays, --ts-clients, --busy and --list must not be negative")
@@ -152,6 +158,7 @@ func open(c Config) (*bench, error) {
 		return nil, err
 	}
 	b.shapeLinks()
+	b.listOffices()
 	if c.WatchMembers {
 		b.watched = b.up
 	}
@@ -221,6 +228,9 @@ func (b *bench) chooseWindow() {
 	if b.loaded() {
 		b.first += uint64(b.lead() / b.chain.Period())
 	}
+	if b.Shop.Rate > 0 {
+		b.first += uint64(draws.ShopLead / b.chain.Period())
+	}
 	b.last = b.first + b.Rounds - 1
 }
 
@@ -237,13 +247,16 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	begin := b.chain.Due(b.first).Add(-b.chain.Period() / 2)
 	end := b.chain.Due(b.last).Add(b.chain.Period() / 2)
 	result, finishNotes := b.newResult(), b.collectNotes(reading)
-	var loadErr, nodeErr, faultErr error
+	var loadErr, nodeErr, faultErr, shopErr error
 	if b.loaded() {
 		readers.Go(func() { loadErr = b.applyLoad(ctx, result, begin, end) })
 		readers.Go(func() { result.Pulse, result.LoadPulse = b.takePulses(ctx) })
 	}
 	readers.Go(func() { nodeErr = b.watchInNode(reading) })
 	readers.Go(func() { faultErr = errors.Join(b.playFaults(reading), b.playSpells(reading)) })
+	if b.Shop.Rate > 0 && len(b.mirrors) > 0 {
+		readers.Go(func() { result.Sales, shopErr = b.sellTickets(ctx, begin, end) })
+	}
 	if b.DrawFlood > 0 {
 		readers.Go(func() { result.DrawFlood = b.floodDraws(ctx, end) })
 	}
@@ -276,7 +289,7 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	readers.Wait()
 	b.readBack(ctx)
 	finishNotes(ctx)
-	return result, cmp.Or(ctx.Err(), loadErr, nodeErr, faultErr)
+	return result, cmp.Or(ctx.Err(), loadErr, nodeErr, faultErr, shopErr)
 }
 
 // readBack asks each member that was not watched for every round, once the window is over. It does not

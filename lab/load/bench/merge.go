@@ -141,8 +141,10 @@ func addMeters(records []record) *Result {
 	sum.Cores, sum.MachineBusy, sum.MachineStolen, sum.TCP = 0, 0, 0, TCP{}
 	sum.DrawFlood, sum.Limit = nil, "" // these are each host's own
 	sum.Cost, sum.Buffer, sum.MirrorsUsed = Cost{}, Buffer{Low: math.Inf(1), Blocks: math.MaxInt}, new(Mirrors)
+	sum.Sales = nil
 	members := 0
 	for _, r := range records {
+		sum.Sales = sum.Sales.Plus(r.Result.Sales)
 		members += len(r.Up)
 		sum.Cores += r.Result.Cores
 	}

@@ -13,6 +13,7 @@ import (
 	"tallyglass.example/tallyglass/lab/chaos/organisers"
 	"tallyglass.example/tallyglass/lab/check"
 	"tallyglass.example/tallyglass/lab/load"
+	"tallyglass.example/tallyglass/lab/load/draws"
 )
 
 // A Result is one run's figures. Commits are compared through it, so fields
@@ -58,6 +59,7 @@ type Result struct {
 	Crowd       *load.Result      `json:"crowd,omitempty"`
 	Faults      []Outcome         `json:"faults,omitempty"`
 	DrawFlood   *organisers.Flood `json:"draw_flood,omitempty"`
+	Sales       *draws.Sales      `json:"tickets,omitempty"`
 	MirrorsUsed *Mirrors          `json:"mirrors_used,omitempty"`
 	Tables      []Table           `json:"where_the_time_went,omitempty"`
 
@@ -195,6 +197,9 @@ func (r *Result) Failures(flooded bool) (failures []string) {
 	note(int64(len(r.Broken)), "promises broken")
 	note(int64(r.Lacking), "rounds lacking at members")
 	note(int64(r.MemberLag.Missed+r.ClientLag.Missed+r.TypeScriptLag.Missed), "deliveries to real clients missed")
+	if r.Sales != nil {
+		note(r.Sales.Failures, "tickets failed")
+	}
 	for _, l := range r.loads() {
 		note(l.Wrong, "wrong answers")
 		if !flooded {
@@ -267,6 +272,9 @@ func (r *Result) Print(w io.Writer) {
 		if m.Connections >= 1000 {
 			row("their %.0f connections\t%.0f bytes each, and %.0f in the kernel", m.Connections, m.MemoryEach, m.KernelEach)
 		}
+	}
+	if r.Sales != nil {
+		row("%s", strings.Join(r.Sales.Rows(), "\n"))
 	}
 	if r.DrawFlood != nil {
 		row("flood\t%v", r.DrawFlood)

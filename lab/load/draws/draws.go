@@ -147,35 +147,52 @@ func (r *run) measure(ctx context.Context, keys []*draw.Organiser) error {
 	return nil
 }
 
-// submit gives the k-th organiser 1/k of the first one's draws, which come at random moments.
-func (r *run) submit(ctx context.Context, begin time.Time) {
-	shares, sum := make([]float64, r.Organisers), 0.0
-	for i := range shares {
-		sum += 1 / float64(i+1)
+// weightOf gives the k-th organiser 1/k of the first one's draws.
+func weightOf(organiser int) float64 { return 1 / float64(organiser+1) }
+
+// arrive calls hold at random moments, each time for an organiser drawn by weight. It returns when all calls have.
+func arrive(ctx context.Context, begin time.Time, lasts time.Duration, weights []float64,
+	rate func(at time.Duration) float64, hold func(organiser int, at time.Duration),
+) {
+	shares, sum := make([]float64, len(weights)), 0.0
+	for i, weight := range weights {
+		sum += weight
 		shares[i] = sum
 	}
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
-	for at := time.Duration(0); at < r.For && delay.Sleep(ctx, time.Until(begin.Add(at))); {
+	for next := time.Duration(0); next < lasts && sum > 0 && delay.Sleep(ctx, time.Until(begin.Add(next))); {
 		i, _ := slices.BinarySearch(shares, sum*rand.Float64())
-		due, part := begin.Add(at), &r.result.ByQuarter[4*at/r.For]
-		waiting.Go(func() {
-			took, err := r.hold(ctx, r.offices[i], due)
-			r.result.note(err, took, &r.result.Draws, part)
-		})
-		rate := r.Rate
-		if at%burstEvery >= burstEvery-time.Second {
-			rate = max(rate, r.Burst)
-		}
-		at += time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(rate))
+		at := next
+		waiting.Go(func() { hold(i, at) })
+		next += time.Duration(rand.ExpFloat64() * float64(time.Second) / rate(at))
 	}
+}
+
+func (r *run) submit(ctx context.Context, begin time.Time) {
+	weights := make([]float64, r.Organisers)
+	for i := range weights {
+		weights[i] = weightOf(i)
+	}
+	rate := func(at time.Duration) float64 {
+		if at%burstEvery >= burstEvery-time.Second {
+			return float64(max(r.Rate, r.Burst))
+		}
+		return float64(r.Rate)
+	}
+	arrive(ctx, begin, r.For, weights, rate, func(i int, at time.Duration) {
+		took, err := r.hold(ctx, r.offices[i], begin.Add(at))
+		r.result.note(err, took, &r.result.Draws, &r.result.ByQuarter[4*at/r.For])
+	})
+}
+
+func someDice() draw.Rules {
+	return draw.Rules{Method: draw.Integers, Count: 1 + rand.Uint64N(20), Range: &draw.Range{Min: 1, Max: 20 + rand.Int64N(99)}}
 }
 
 // hold times one draw, and then has a player check its receipt.
 func (r *run) hold(ctx context.Context, office *ticket.Office, due time.Time) (time.Duration, error) {
-	dice := &draw.Range{Min: 1, Max: 20 + rand.Int64N(99)}
-	rules := draw.Rules{Method: draw.Integers, Count: 1 + rand.Uint64N(20), Range: dice}
-	t, err := office.Submit(rules, nil)
+	t, err := office.Submit(someDice(), nil)
 	if err != nil {
 		return 0, err
 	}

@@ -1,0 +1,109 @@
+package mirror_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/slips"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/bubble"
+)
+
+// sponsors are upstreams that note in which order they are asked for a postmark.
+type sponsors struct {
+	urls  []string
+	now   func() time.Time
+	mu    sync.Mutex
+	asked []int
+}
+
+func startSponsors(t *testing.T, answers ...func(spec.Slip) (spec.Postmark, error)) *sponsors {
+	s := new(sponsors)
+	for i, answer := range answers {
+		member := apitest.Start(t, func(c *api.Config) {
+			c.Postmark = func(slip spec.SignedSlip) (spec.Postmark, error) {
+				s.mu.Lock()
+				s.asked = append(s.asked, i)
+				s.mu.Unlock()
+				return answer(slip.Slip)
+			}
+		})
+		member.Open(1)
+		member.SetClock(net.Due(1).Add(net.Period() / 2)) // away from the peak, for which each request would wait
+		s.urls, s.now = append(s.urls, member.URL), member.Now
+	}
+	return s
+}
+
+func (s *sponsors) ask(m running, organiser string) (status int, asked []int, took time.Duration) {
+	m.t.Helper()
+	slip, began := net.Slip(organiser, 5, 0), time.Now()
+	a := apitest.Do(http.MethodPost, fmt.Sprintf("%s/v1/postmarks?slip=%x", m.url, slip.Bytes()))
+	if postmark, _ := spec.ParsePostmark(a.Body); a.Status == http.StatusOK && net.CheckPostmark(slip.Slip, postmark) != nil {
+		m.t.Errorf("the mirror has passed on %s", a.Body)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	asked, s.asked = s.asked, nil
+	return a.Status, asked, time.Since(began)
+}
+
+func soundSponsor(s spec.Slip) (spec.Postmark, error) { return net.Postmark(s), nil }
+
+func TestAMirrorGetsPastBadSponsorsAndThenSeldomAsksThem(t *testing.T) {
+	silent := func(spec.Slip) (spec.Postmark, error) { time.Sleep(slips.Patience); return nil, slips.ErrNoQuorum }
+	liar := func(s spec.Slip) (spec.Postmark, error) { s.First++; return net.Postmark(s), nil }
+	denier := func(spec.Slip) (spec.Postmark, error) { return nil, slips.ErrUsed }
+	bubble.Test(t, func(t *testing.T) {
+		s := startSponsors(t, soundSponsor, silent, silent, liar, denier, soundSponsor, soundSponsor)
+		c := config(t.TempDir(), s.now, s.urls...)
+		c.Organisers = []spec.Hash{net.Slip("ann", 5, 0).Organiser}
+		m := start(t, c)
+		m.awaitStatus("/v1/rounds/1", 200)
+		if status, asked, _ := s.ask(m, "ann"); status != 200 || !slices.Equal(asked, []int{0}) {
+			t.Errorf("a listed slip got %d, from %v", status, asked)
+		}
+		firsts := map[int]int{}
+		for i := range 150 {
+			status, asked, took := s.ask(m, fmt.Sprint(i))
+			if firsts[asked[0]]++; status != 200 || took > 710*time.Millisecond || (len(asked) > 1 && asked[1] != 0) {
+				t.Fatalf("a slip got %d after %v, from %v", status, took, asked)
+			}
+		}
+		// By chance alone they would be first 86 times.
+		if bad := firsts[1] + firsts[2] + firsts[3] + firsts[4]; bad > 30 || min(firsts[5], firsts[6]) < 10 {
+			t.Errorf("the upstreams were asked first so often: %v", firsts)
+		}
+	})
+}
+
+func TestARelayPassesOnPostmarksAndItsOwnMembersRefusal(t *testing.T) {
+	used := net.Slip("bob", 5, 0).Slip
+	strict := func(s spec.Slip) (spec.Postmark, error) {
+		if s == used {
+			return nil, slips.ErrUsed
+		}
+		return soundSponsor(s)
+	}
+	bubble.Test(t, func(t *testing.T) {
+		s := startSponsors(t, strict, strict, strict, strict)
+		m := start(t, config(t.TempDir(), s.now, s.urls...))
+		relay := start(t, config("", s.now, m.url))
+		relay.awaitStatus("/v1/rounds/1", 200)
+		if status, asked, _ := s.ask(relay, "ann"); status != 200 || len(asked) != 1 {
+			t.Errorf("a sound slip got %d, from %v", status, asked)
+		}
+		if status, asked, _ := s.ask(relay, "bob"); status != http.StatusConflict || len(asked) > 2 {
+			t.Errorf("a slip with used numbers got %d, from %v", status, asked)
+		}
+		if relay.count("tallyglass_slips_total", "postmarked") != 1 || m.count("tallyglass_slips_total", "used") != 1 {
+			t.Error("the metrics have missed a slip")
+		}
+	})
+}
