@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -33,13 +34,22 @@ func TestPostmarksAndTheirNumbersOutlastAHandoverAndARestart(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		b, all := newBeacon(t)
 		all[0].followTo(10)
+		expect := func(round uint64) {
+			b.until("all have sealed the round", func() bool {
+				return !slices.ContainsFunc(all, func(m *machine) bool { return metric(m.metrics, "sealed_round") < float64(round) })
+			})
+			if status := all[round%4].postSlip("ann", round, round); status != http.StatusOK {
+				t.Errorf("round %d got %d", round, status)
+			}
+		}
+		expect(21)
 		all[1].renew(1)
 		handover := firstRound(all[0].awaitCommittee(1))
-		for round := b.chain.RoundAt(time.Now()) + 5; round < handover+10; round++ {
-			all[0].followTo(round - 5)
-			if status := all[round%4].postSlip("ann", round, round); status != http.StatusOK {
-				t.Errorf("round %d, with a handover at %d, got %d", round, handover, status)
-			}
+		for round := handover - 2; round < handover+4; round++ {
+			expect(round)
+		}
+		if now := b.chain.RoundAt(time.Now()); now >= handover {
+			t.Errorf("the new committee was asked only in round %d, and not before its first", now)
 		}
 		all[3].stop()
 		all[3].start()
