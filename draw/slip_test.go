@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -274,6 +275,27 @@ func TestSlipVectorsAreCurrent(t *testing.T) {
 	}
 	if !bytes.Equal(must(os.ReadFile(slipVectorsPath)), want) {
 		t.Error("the vectors differ; if that is meant, run go test ./draw -update")
+	}
+}
+
+// BenchmarkPostmarked times one ticket of a slip of 2,000, whose postmark is checked once for all.
+func BenchmarkPostmarked(b *testing.B) {
+	f := theSlips()
+	sheet, round := f.sheet(slipRound, 0, nil, slices.Repeat([]Rules{die}, 2000)...), must(f.chain.VerifyRound(f.net.Open(slipRound).JSON()))
+	ticket := sheet.Ticket(7)
+	file, parts := ticket.JSON(), must(ReadSlip(f.chain, ticket))
+	for name, step := range map[string]func(){
+		"sell":     func() { must(NewEntry("order", die, nil)); sheet.Ticket(7).JSON() },
+		"parse":    func() { must(ParseTicket(file)) },
+		"accept":   func() { must(0, parts.CheckOffer(ticket, time.Time{})) },
+		"draw":     func() { must(parts.Answer(Query{Code: ticket.Code, Ticket: ticket}, round)) },
+		"postmark": func() { must(ReadSlip(f.chain, ticket)) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				step()
+			}
+		})
 	}
 }
 

@@ -54,7 +54,10 @@ func (c *Chains) All() (all []*Mirrors) {
 	return all
 }
 
-// ForDraws returns the chain on which to hold new draws.
+// ForPostmarks returns the chain on which to sell postmarked tickets. One for draws seals its rounds too late.
+func (c *Chains) ForPostmarks() *Mirrors { return cmp.Or(c.Beacon, c.Draws) }
+
+// ForDraws returns the chain on which to register new draws.
 func (c *Chains) ForDraws() *Mirrors { return cmp.Or(c.Draws, c.Beacon) }
 
 // ForTicket returns the chain that a code names, or wraps [beacon.ErrWrongChain].

@@ -22,6 +22,7 @@ type Checker struct {
 	// A caller who does not wait must not join one who does, so each kind has its own.
 	foundParts, awaitedParts   shared[beacon.DrawID, draw.Parts]
 	foundRounds, awaitedRounds shared[uint64, beacon.Round]
+	newest                     shared[struct{}, beacon.Round]
 	slips                      shared[slipKey, draw.Parts]
 }
 
@@ -85,10 +86,14 @@ func checkOpen(code draw.Code, lag time.Duration) error {
 // latestWait is short, since a ticket may close within seconds, and a client may wait for confirmations for ever.
 const latestWait = 2 * time.Second
 
+// latest asks once for all the tickets that come together.
 func (k *Checker) latest(ctx context.Context) (*beacon.Round, error) {
-	ctx, cancel := context.WithTimeout(ctx, latestWait)
-	defer cancel()
-	return k.client.Latest(ctx)
+	return k.newest.get(ctx, k.life, struct{}{}, func(ctx context.Context) (*beacon.Round, bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, latestWait)
+		defer cancel()
+		round, err := k.client.Latest(ctx)
+		return round, false, err
+	})
 }
 
 // clockLag also asks for the latest round, since the client's survey may be ten seconds old.

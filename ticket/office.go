@@ -163,7 +163,7 @@ func (o *Office) sellClosing(order Order, closes time.Time) (*draw.Ticket, error
 	if err := b.file.save(position); err != nil {
 		return nil, err
 	}
-	o.orders.note(order.ID, source{batch: b.id})
+	o.orders.note(order.ID, place{&source{batch: b.id}, position})
 	if time.Since(b.begun) > o.blocks(4*longestOpen) {
 		return nil, errStalled
 	} else if !closes.After(time.Now()) {

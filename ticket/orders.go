@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// An office knows the orders of the last day on which it sold, but no more than mostOrders of them.
+	// An office knows the orders of the last day on which it sold, but only those among its newest mostOrders sales.
 	ordersLife = 24 * time.Hour
 	mostOrders = 1_000_000
 )
@@ -44,7 +44,7 @@ type Order struct {
 // round, the office's claims are not reaching the chain, or its slips get no postmark.
 //
 // An order with an ID is safe to repeat after any failure, and after a crash. If it has a ticket it gets the same
-// one, which may have closed. That holds for the last day on which the folder sold, up to its newest million orders.
+// one, which may have closed. That holds for the last day on which the folder sold, up to its newest million sales.
 func (o *Office) Sell(ctx context.Context, order Order) (t *draw.Ticket, err error) {
 	if err := order.checkTerms(); err != nil {
 		return nil, err
@@ -96,17 +96,17 @@ func (o *Office) sellOnce(order Order) (*draw.Ticket, error) {
 	} else if err := o.recallOrders(); err != nil {
 		return nil, err
 	}
-	from, isSold := o.orders.find(order.ID)
+	at, isSold := o.orders.find(order.ID)
 	if !isSold {
 		return o.sellNew(o.ctx, order)
 	}
 	o.counts.repeated.Add(1)
-	sales, err := o.salesIn(from)
+	sales, err := o.salesIn(*at.source)
 	if err != nil {
 		return nil, err
 	}
-	for i := sales.Len() - 1; i >= 0; i-- {
-		if sales.Order(i) == order.ID {
+	for k := range sales.Len() { // damage may have joined or split earlier lines
+		if i := (at.line + k) % sales.Len(); sales.Order(i) == order.ID {
 			return sales.Ticket(i), nil
 		}
 	}
@@ -149,34 +149,36 @@ type orders struct {
 	isRead  bool
 
 	mu    sync.Mutex
-	where map[string]*source
+	where map[string]place
 	aging []string // the keys of where, from the oldest
 }
 
-func (b *orders) find(id string) (source, bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	from, isSold := b.where[id]
-	return *cmp.Or(from, new(source)), isSold
+// A place is a line of a file, counted from its first sale.
+type place struct {
+	*source
+	line int
 }
 
-func (b *orders) note(id string, from source) {
+func (b *orders) find(id string) (place, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	at, isSold := b.where[id]
+	return at, isSold
+}
+
+func (b *orders) note(id string, at place) {
 	if id == "" {
 		return
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.where == nil {
-		b.where = map[string]*source{}
+		b.where = map[string]place{}
 	}
-	shared := &from
-	if n := len(b.aging); n > 0 && *b.where[b.aging[n-1]] == from {
-		shared = b.where[b.aging[n-1]]
-	}
-	if b.where[id] == nil {
+	if b.where[id].source == nil {
 		b.aging = append(b.aging, id)
 	}
-	b.where[id] = shared
+	b.where[id] = at
 	if len(b.aging) > mostOrders {
 		delete(b.where, b.aging[0])
 		b.aging = b.aging[1:]
@@ -204,8 +206,8 @@ func (o *Office) recallOrders() error {
 		found, count = append(found, ids), count+len(ids)
 	}
 	for i, ids := range slices.Backward(found) {
-		for _, id := range ids {
-			o.orders.note(id, sources[i])
+		for line, id := range ids {
+			o.orders.note(id, place{&sources[i], line})
 		}
 	}
 	o.orders.isRead = true

@@ -218,9 +218,10 @@ func (o *Office) sellSlip(n *numbering, round uint64, sales []*sale) error {
 	}
 	_ = os.Remove(o.folder.slipPath(stem + unsoldSuffix)) // readers pass over it
 	o.hold(stem+soldSuffix, sheet)
+	from := &source{slip: stem + soldSuffix}
 	for i, s := range sales {
 		s.sheet, s.position = sheet, i
-		o.orders.note(sheet.Order(i), source{slip: stem + soldSuffix})
+		o.orders.note(sheet.Order(i), place{from, i})
 	}
 	return nil
 }

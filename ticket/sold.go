@@ -3,13 +3,13 @@ package ticket
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"iter"
 	"os"
-	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -77,9 +77,9 @@ func (f *folder) recent(chain *beacon.Chain) ([]source, error) {
 }
 
 // orderField cannot match within a string, where a quotation mark has a backslash before it.
-var orderField = regexp.MustCompile(`,"order":("(?:[^"\\]|\\.)*")`)
+var orderField = []byte(`,"order":`)
 
-// ordersIn checks no plan, so that an order is known even if its file is damaged.
+// ordersIn returns each line's ID, which may be empty. It checks no plan, so damage to one hides no order.
 func (f *folder) ordersIn(s source) (ids []string, _ error) {
 	paths := []string{f.slipPath(s.slip)}
 	if s.slip == "" {
@@ -98,12 +98,12 @@ func (f *folder) ordersIn(s source) (ids []string, _ error) {
 			whole = text
 		}
 	}
-	// A line that a crash has cut short was never sold.
-	for _, field := range orderField.FindAllSubmatch(whole[:bytes.LastIndexByte(whole, '\n')+1], -1) {
-		var id string
-		if json.Unmarshal(field[1], &id) == nil {
-			ids = append(ids, id)
-		}
+	_, sales, _ := bytes.Cut(whole, []byte("\n"))
+	for line := range bytes.Lines(sales[:bytes.LastIndexByte(sales, '\n')+1]) { // one that is cut short was never sold
+		_, rest, _ := bytes.Cut(line, orderField)
+		quoted, _ := strconv.QuotedPrefix(string(rest)) // Go has each escape that an ID's JSON may have
+		id, _ := strconv.Unquote(quoted)
+		ids = append(ids, strings.Clone(id))
 	}
 	return ids, nil
 }

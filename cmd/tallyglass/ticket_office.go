@@ -99,7 +99,7 @@ It cannot tell of a batch that the folder lacks altogether.`,
 }
 
 // chainOfOffice picks the chain that the first sound batch names.
-func chainOfOffice(dir string) chainPicker {
+func chainOfOffice(dir string, otherwise chainPicker) chainPicker {
 	names, _ := fs.Glob(os.DirFS(dir), "*/*.jsonl*")
 	hours, _ := fs.Glob(os.DirFS(dir), "slips/*")
 	for i := len(hours) - 1; i >= 0 && len(names) == 0; i-- {
@@ -110,7 +110,7 @@ func chainOfOffice(dir string) chainPicker {
 			return withHash(chain)
 		}
 	}
-	return forDraws
+	return otherwise
 }
 
 // read returns what is needed to read an office's folder.
@@ -120,7 +120,7 @@ func (f *ticketCheckFlags) read(ctx context.Context, path string) (*client.Clien
 	if err != nil {
 		return nil, nil, "", err
 	}
-	c, err := f.dialChosen(ctx, chainOfOffice(dir))
+	c, err := f.dialChosen(ctx, chainOfOffice(dir, forDraws))
 	return c, organiser, dir, err
 }
 

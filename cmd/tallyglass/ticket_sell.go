@@ -18,8 +18,8 @@ import (
 	"tallyglass.example/tallyglass/ticket"
 )
 
-// mostSold is how many plans one run takes. They must all fit in an office's queue, and be handed out in seconds.
-const mostSold = 50_000
+// mostSold is how many plans one run takes. All must be handed out in the second or two before they close.
+const mostSold = 10_000
 
 type ticketSellFlags struct {
 	servers
@@ -79,7 +79,7 @@ func (f *ticketSellFlags) sell(ctx context.Context, path string, stdout, stderr 
 		return err
 	}
 	dir, _ := officeIn(f.office)
-	c, err := f.dialChosen(ctx, chainOfOffice(dir))
+	c, err := f.dialChosen(ctx, chainOfOffice(dir, forRounds))
 	if err != nil {
 		return err
 	}
@@ -198,7 +198,7 @@ Nothing else shows that the newest slips are there.`,
 
 func (f *ticketAuditFlags) audit(ctx context.Context, path string, stdout io.Writer) error {
 	dir, _ := officeIn(path)
-	c, err := f.dialChosen(ctx, chainOfOffice(dir))
+	c, err := f.dialChosen(ctx, chainOfOffice(dir, forRounds))
 	if err != nil {
 		return err
 	}

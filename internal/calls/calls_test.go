@@ -7,11 +7,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"reflect"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
@@ -315,6 +319,49 @@ func TestATicketIsSoldDrawnAndChecked(t *testing.T) {
 		receipt["result"] = object{"winners": []string{"lead"}}
 		c.want(422, "/ticket/find", object{"code": code, "receipt": receipt, "names": names})
 		c.want(422, "/ticket/accept", object{"ticket": sold}) // it has closed by now
+	})
+}
+
+func TestAPostmarkedOrderHasOneTicketAndIsListed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := start(t)
+		order := object{"order": "ann-17", "postmarked": true, "method": "integers", "count": 9, "range": object{"min": 1, "max": 6}}
+		sold := c.want(200, "/ticket/submit", order)
+		accepted, code := c.want(200, "/ticket/accept", object{"ticket": sold}), sold["ticket"]
+		early := c.want(200, "/ticket/find", object{"code": code, "receipt": accepted})
+		found := c.want(200, "/ticket/find", object{"code": code, "receipt": accepted, "wait": true})
+		receipt := c.want(200, "/ticket/result", object{"code": code})
+		if early["status"] != "postmarked" || found["status"] != "drawn" || !reflect.DeepEqual(found["result"], receipt["result"]) {
+			t.Errorf("%v, then %v, with the receipt %v", early, found, receipt)
+		} else if again := c.want(200, "/ticket/submit", order); !reflect.DeepEqual(again, sold) {
+			t.Errorf("the order's second ticket is %v", again)
+		}
+		c.want(422, "/ticket/accept", object{"ticket": sold})
+		c.want(400, "/ticket/find", object{"code": code})
+		order["count"] = 8
+		c.want(409, "/ticket/submit", order)
+		order["order"], order["postmarked"] = "ann-18", false
+		other := c.want(200, "/ticket/submit", order)
+		want := []any{object{"order": "ann-18", "ticket": other}, object{"order": "ann-17", "ticket": sold}}
+		if all := c.want(200, "/ticket/sold", object{}); !reflect.DeepEqual(all["sales"], want) || all["more"] != false {
+			t.Errorf("%v", all)
+		} else if rest := c.want(200, "/ticket/sold", object{"after": other["ticket"]}); !reflect.DeepEqual(rest["sales"], want[1:]) {
+			t.Errorf("%v", rest)
+		}
+
+		registry, served := prometheus.NewRegistry(), map[string]float64{}
+		registry.MustRegister(OfficeMetrics(c.office)...)
+		for _, family := range must(registry.Gather()) {
+			for _, metric := range family.Metric {
+				served[family.GetName()] += metric.GetCounter().GetValue()
+			}
+		}
+		for _, name := range regexp.MustCompile(`tallyglass_\w+`).FindAllString(string(must(os.ReadFile("../../deploy/prometheus/office.yml"))), -1) {
+			if _, ok := served[name]; !ok || served["tallyglass_office_sold_total"] != 2 || served["tallyglass_office_repeated_total"] != 2 {
+				t.Errorf("an alert reads %s, and the metrics are %v", name, served)
+			}
+		}
 	})
 }
 

@@ -6,7 +6,7 @@ export type ErrorCode =
   | "conflict" // the members' keys have certified two lineages, or two versions of a block, so nothing more can be trusted
   | "wrong-chain" // of a chain other than the trusted one
   | "unproven" // a draw with no fault, which is not shown to be the one that was published
-  | "taken" // another plan was registered first for the same draw ID
+  | "taken" // another plan was registered first for the same draw ID, or sold for the same order
   | "void" // no plan was registered for the draw ID in time
   | "withheld" // a ticket's organiser has not registered it, and no longer can
   | "too-late" // somebody may know the round that a ticket, a commitment or a lock counts on

@@ -6,6 +6,7 @@ import { Client } from "../../js/dist/index.js";
 import { codeText } from "../../js/dist/registry/code.js";
 import { Batch } from "../../js/dist/ticket/batch.js";
 import { Checker, makeSeries, parseCode, signSeries } from "../../js/dist/ticket/index.js";
+import { Office } from "../../js/dist/ticket/office.js";
 import { makeTicketPlan } from "../../js/dist/ticket/ticket.js";
 import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
 import {
@@ -175,6 +176,37 @@ function testsIn(brand, start) {
       await look(page, "series-phone");
       await drop(page, { "keno-plan.json": first });
       await sees(page, "#files", "Ticket, checked");
+    });
+
+    test("checks a postmarked ticket from its file, and never calls it registered", async (t) => {
+      const own = await startDevnet("--members=4"); // the other seals its rounds too late for postmarks
+      const mirrors = [own.mirrors[0].url];
+      const seller = await Client.connect(own.chain, mirrors);
+      const office = await Office.open(seller, draw.Organiser.generate(), `${own.dir}/office`);
+      t.after(() => office.close().then(own.stop));
+      const page = await visit(t, mirrors[0]);
+      const shows = (tone, text) => sees(page, `#verdict .${tone}`, text);
+      const dice = { method: "integers", count: 5, range: { min: 1, max: 6 }, postmarked: true };
+      const [ticket, other] = await Promise.all([office.submit(dice), office.submit(dice)]);
+      await enter(page, "#published", ticket.ticket);
+      await shows("warn", "Now add this ticket’s file");
+      await assertNothingIsGreen(page);
+      await drop(page, { "ticket.json": JSON.stringify(ticket) });
+      await shows("good", "This draw checks out");
+      const { result } = await office.result(ticket.ticket);
+      await sees(page, ".numbers", new RegExp(result.integers.join("\\D*")));
+      await sees(page, "#outcome", "postmarked this ticket");
+      assert.doesNotMatch(await page.innerText("#outcome"), /regist/i);
+      const postmark = ticket.slip.postmark.slice(0, -96) + "c0".padEnd(96, "0");
+      for (const [forged, text] of [
+        [{ ...ticket, result: (await office.result(other.ticket)).result }, /is false/],
+        [{ ...ticket, slip: { ...ticket.slip, postmark } }, /not valid|damaged/],
+        [other, /another ticket than this code/],
+      ]) {
+        await removeFiles(page);
+        await drop(page, { "forged.json": JSON.stringify(forged) });
+        await shows("bad", text);
+      }
     });
 
     test("calls a ticket valid, waiting, withheld, void or of another chain", async (t) => {

@@ -8,6 +8,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/pool"
+	"tallyglass.example/tallyglass/internal/slips"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -52,7 +53,13 @@ func liveAt(
 		Chain: chain, Store: history, Pool: pool.New(chain, history, nil), Listener: listener, CaughtUp: func() bool { return true },
 		OnReader: func() {}, Status: func() []byte { return nil }, Evidence: func(string) []byte { return nil },
 		TakesClaims: func() bool { return true },
-		Retired:     true, // it seals each block only when its rounds are due, and not a lookahead before
+		Postmark: func(s spec.SignedSlip) (spec.Postmark, error) { // for any numbers, and for a round that is not sealed
+			if time.Until(network.Due(s.Round)) <= network.Period() {
+				return nil, slips.ErrLate
+			}
+			return network.Postmark(s.Slip), nil
+		},
+		Retired: true, // it seals each block only when its rounds are due, and not a lookahead before
 	}
 	network.TakeFrom(c.Pool.Offer)
 	wg.Go(func() { check(api.Serve(ctx, c)) })

@@ -74,7 +74,7 @@ export class Lineage {
   }
 
   /** Steps 5 and 6 of section 4: the committee that must have certified a header. */
-  find(header: Header): Committee {
+  find(header: Pick<Header, "chain" | "epoch" | "committee">): Committee {
     this.throwIfConflict();
     this.throwIfLacksRequired();
     check(equal(header.chain, this.params.chain), "the header is of another chain");

@@ -1,5 +1,6 @@
 import { Chain, type Committee, lookaheadOf } from "../beacon/chain.js";
 import { trustedHash } from "../beacon/genesis.js";
+import type { Slip } from "../beacon/postmark.js";
 import type { Round } from "../beacon/round.js";
 import type { Seal } from "../beacon/seal.js";
 import type { Shares } from "../beacon/shares.js";
@@ -17,6 +18,7 @@ import { Hearings, range } from "./hearings.js";
 import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
 import { pinIn } from "./pins.js";
 import { isServers, type Query, withoutNotYet } from "./reads.js";
+import { askForPostmark } from "./postmarks.js";
 import { Registry, type Waiting } from "./registry.js";
 import { Seals } from "./seals.js";
 import { type ClientOptions, type Get, Servers } from "./servers.js";
@@ -587,6 +589,12 @@ export class Client {
     if (!stamp.claim) throw new TallyglassError("void", `the draw ${id} is void: no plan was registered in time`);
     if (stamp.claim.hash === hash) return stamp;
     throw new TallyglassError("taken", `the draw ${id} already has a plan with another list, ${stamp.claim.hash}`);
+  }
+
+  /** @internal A signed slip's verified postmark. Members may have signed one that failed, so its numbers are used up. */
+  postmark(slip: Slip, signature: Uint8Array, signal: AbortSignal): Promise<string> {
+    const client = { chain: this.chain, servers: this.#servers, handovers: this.#handovers };
+    return askForPostmark(client, slip, signature, signal);
   }
 
   /** Fails unless some server gives the required committee, since the chain can verify nothing without it. */

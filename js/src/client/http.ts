@@ -39,7 +39,7 @@ function asRefusal(error: unknown): never {
 }
 
 /**
- * The head of a 200, or of a 202 to a POST. Any other status is thrown as the refusal that it means. But a server that
+ * The head of a 200, or of a 202 to a claim. Any other status is thrown as the refusal that it means. But a server that
  * cannot know a draw's status still gives its stamp, which is all that a look-up reads.
  */
 async function open(send: typeof fetch, request: Request, limit = MAX_ROUND): Promise<Response> {
@@ -60,7 +60,7 @@ async function open(send: typeof fetch, request: Request, limit = MAX_ROUND): Pr
   });
   const date = Date.parse(response.headers.get("Date") ?? "");
   if (date) request.onDate?.(date);
-  if (response.status === (method === "POST" ? 202 : 200)) return response;
+  if (response.status === (method === "POST" && !url.includes("/v1/postmarks") ? 202 : 200)) return response;
   const body = await readAtMost(response, isLookUp(url) ? limit : MAX_ROUND);
   if (isLookUp(url) && typeof problemIn(body).stamp === "string") return new Response(body as BodyInit);
   if (response.status === 404 && response.headers.has("Retry-After")) {

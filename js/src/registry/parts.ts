@@ -24,7 +24,12 @@ export class PartTree {
 }
 
 /** The depth follows from the claim's count. If the path gave it, one position could hold a leaf at each of two depths. */
-export function holdsPart({ count, root }: Claim, part: number, leaf: Uint8Array, path: readonly string[]): boolean {
+export function holdsPart(
+  { count, root }: Pick<Claim, "count" | "root">,
+  part: number,
+  leaf: Uint8Array,
+  path: readonly string[],
+): boolean {
   if (part >= count || path.length !== 32 - Math.clz32(count - 1)) return false;
   const climb = (node: Uint8Array, partner: string, k: number) =>
     (part >> k) & 1 ? hash("part-node", fromHex(partner), node) : hash("part-node", node, fromHex(partner));

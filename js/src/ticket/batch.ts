@@ -27,6 +27,7 @@ interface Part {
   readonly closes: number;
   readonly plan: TicketPlan;
   readonly leaf: Uint8Array;
+  readonly order?: string;
 }
 
 const LOST: Part = { closes: 0, plan: {} as TicketPlan, leaf: new Uint8Array(32) };
@@ -36,7 +37,7 @@ const SHORTEST_PART = 32;
 const MOST_DAMAGED = 64;
 
 /** A whole file may be longer than any string. */
-function* linesOf(file: Uint8Array): Generator<string, undefined> {
+export function* linesOf(file: Uint8Array): Generator<string, undefined> {
   const decoder = new TextDecoder();
   for (let start = 0, end; start < file.length; start = end) {
     end = file.indexOf(10, start) + 1 || file.length;
@@ -97,12 +98,12 @@ export class Batch {
   /** Adds a line's draw at the position that its check shows, if no more than so many before it are lost. */
   #readPart(line: string, mayLack: number): boolean {
     try {
-      const { closes, check, ...plan } = JSON.parse(line) as TicketPlan & { closes: number; check: number };
+      const { closes, check, order, ...plan } = JSON.parse(line) as TicketPlan & Omit<Part, "plan"> & { check: number };
       for (let part = this.size; part <= this.size + mayLack && part < MAX_BATCH; part++) {
         const leaf = this.#leaf(part, plan, closes);
         if (view(leaf).getUint32(0) !== check) continue;
         while (this.size < part) this.#parts.push(LOST);
-        this.#parts.push({ closes, plan, leaf });
+        this.#parts.push({ closes, plan, leaf, order });
         return true;
       }
     } catch {
@@ -147,14 +148,28 @@ export class Batch {
   }
 
   /** Gives a valid plan the next position, and returns that. It closes so many seconds after 1970. */
-  add(plan: TicketPlan, closes: number): number {
-    return this.#parts.push({ closes, plan, leaf: this.#leaf(this.size, plan, closes) }) - 1;
+  add(plan: TicketPlan, closes: number, order?: string): number {
+    return this.#parts.push({ closes, plan, leaf: this.#leaf(this.size, plan, closes), order }) - 1;
+  }
+
+  /** The seller's name for the sale at a position. No ticket shows it. */
+  order(part: number): string | undefined {
+    return this.#parts[part].order;
+  }
+
+  isLost(part: number): boolean {
+    return this.#parts[part] === LOST;
   }
 
   /** The file's lines for the draws from a position on. */
   lines(from: number): string {
     const parts = this.#parts.slice(from);
-    const lines = parts.map(({ closes, plan, leaf }) => ({ closes, ...plan, check: view(leaf).getUint32(0) }));
+    const lines = parts.map(({ closes, plan, leaf, order }) => ({
+      closes,
+      ...plan,
+      order,
+      check: view(leaf).getUint32(0),
+    }));
     return [...(from === 0 ? [this.head] : []), ...lines].map((line) => JSON.stringify(line) + "\n").join("");
   }
 

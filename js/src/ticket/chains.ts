@@ -34,7 +34,12 @@ export class Chains {
     if (this.#entries.length === 0) throw malformed('the file of chains has neither "beacon" nor "draws"');
   }
 
-  /** A client of the chain on which to hold new draws. */
+  /** A client of the chain on which to sell postmarked tickets. One for draws seals its rounds too late. */
+  async forPostmarks({ signal }: CallOptions = {}): Promise<Client> {
+    return this.#connect(this.#entries.at(-1)!, signal);
+  }
+
+  /** A client of the chain on which to register new draws. */
   async forDraws({ signal }: CallOptions = {}): Promise<Client> {
     return this.#connect(this.#entries[0], signal);
   }

@@ -7,7 +7,8 @@ import type { Document } from "../json.js";
 import type { Place } from "../registry/code.js";
 import { earliestRound, idBytes } from "../registry/id.js";
 import { codeOn, idOf, Parts, type TicketAnswer, type TicketQuery } from "./parts.js";
-import { checkOffer, checkOpen, type Ticket } from "./ticket.js";
+import { Slips } from "./slip.js";
+import { checkOpen, checkTerms, readTicket, type Ticket } from "./ticket.js";
 
 const MOST_SHARED = 1024;
 /** A ticket may close within seconds, and a client may wait for confirmations for ever. */
@@ -57,7 +58,7 @@ class Shared<K, V> {
 
 /**
  * Looks tickets up on a client's chain, and fails one of another chain as `wrong-chain`. It fetches and verifies each
- * stamp and each round once, however many tickets need them.
+ * stamp, postmark and round once, however many tickets need them.
  */
 export class Checker {
   // A caller who does not wait must not join one who does, so each kind has its own.
@@ -71,24 +72,35 @@ export class Checker {
     this.client.confirm(await this.client.wait(round, { signal }), { signal }),
   );
 
-  constructor(readonly client: Client) {}
+  readonly #slips: Slips;
+  /** One question for the latest round serves all the tickets that come together. */
+  #newest?: Promise<{ lag: number; unheard?: Error }>;
+
+  constructor(readonly client: Client) {
+    this.#slips = new Slips(client.chain);
+  }
 
   /**
    * For a buyer, who pays only if it succeeds. It refuses a ticket whose closing second has passed, by this machine's
    * clock or by any server's latest round. It also refuses one of a batch that is not signed, and one of a series that
    * is not registered in time for it. A ticket that it has accepted can never be void. See that its organiser and plan
-   * are those that you agreed to.
+   * are those that you agreed to. For a postmarked ticket it needs a true postmark and a current round.
    */
   async accept(offered: Document | Ticket, { signal }: CallOptions = {}): Promise<Ticket> {
     const { chain } = this.client;
-    const ticket = checkOffer(offered, chain);
+    const ticket = checkTerms(offered, chain, Date.now());
+    if (ticket.slip) await this.onSlip({ code: ticket.ticket, ticket }, signal);
     if (ticket.series) {
       const code = codeOn(chain.hash, ticket.ticket);
       const parts = await this.#foundParts.get(code.claim, signal);
       check(parts.place(code).status === "registered", "the ticket's series is not registered for it");
     }
-    const lag = await this.#clockLag(signal);
-    checkOpen(codeOn(chain.hash, ticket.ticket), Date.now(), lag); // a server may have drawn its answer out
+    const { lag, unheard } = await this.#clockLag(signal);
+    if (ticket.slip) this.#slips.answer({ code: ticket.ticket, ticket }); // with the lineage that the round has brought
+    checkOpen(readTicket(ticket).place, Date.now(), lag); // a server may have drawn its answer out
+    if (ticket.slip && unheard) {
+      throw new TallyglassError("unavailable", `a postmark is trusted only beside a current round: ${unheard.message}`);
+    }
     return ticket;
   }
 
@@ -97,7 +109,7 @@ export class Checker {
     return this.#answer(query, this.#foundParts, (round) => this.#foundRounds.get(round, signal), signal);
   }
 
-  /** The same, but it waits for as long as the ticket is pending or registered. */
+  /** The same, but it waits for as long as the ticket is pending, registered or postmarked. */
   async wait(query: TicketQuery, { signal }: CallOptions = {}): Promise<TicketAnswer> {
     return this.#answer(query, this.#awaitedParts, (round) => this.#awaitedRounds.get(round, signal), signal);
   }
@@ -117,10 +129,33 @@ export class Checker {
    * Also asks for the latest round, since the client's survey may be ten seconds old.
    * A beacon that has halted, or has not begun, proves nothing about the clock.
    */
-  async #clockLag(signal?: AbortSignal): Promise<number> {
-    const reading = this.client.latest({ signal: AbortSignal.timeout(LATEST_WAIT) });
-    const lag = reading.then(({ round }) => +this.client.chain.due(round) - Date.now()).catch(() => 0);
-    return Math.max(...(await Promise.all([orAbort(lag, signal), this.client.clockLag({ signal })])));
+  async #clockLag(signal?: AbortSignal): Promise<{ lag: number; unheard?: Error }> {
+    const [latest, surveyed] = await Promise.all([this.#latest(signal), this.client.clockLag({ signal })]);
+    return { ...latest, lag: Math.max(latest.lag, surveyed) };
+  }
+
+  #latest(signal?: AbortSignal): Promise<{ lag: number; unheard?: Error }> {
+    this.#newest ??= this.client
+      .latest({ signal: AbortSignal.timeout(LATEST_WAIT) })
+      .then(
+        ({ round }) => ({ lag: +this.client.chain.due(round) - Date.now() }),
+        (unheard: Error) => ({ lag: 0, unheard }),
+      )
+      .finally(() => (this.#newest = undefined));
+    return orAbort(this.#newest, signal);
+  }
+
+  /** @internal The answer before a postmarked ticket's round, whose seal brings the lineage if that is lacking. */
+  async onSlip(query: TicketQuery, signal?: AbortSignal): Promise<TicketAnswer> {
+    for (let hasSeal = false; ; hasSeal = true) {
+      try {
+        return this.#slips.answer(query);
+      } catch (error) {
+        if (!hasCode(error, "unknown")) throw error;
+        check(!hasSeal, "the postmark is not of the committee that holds its round");
+      }
+      await this.client.seal(readTicket(query.ticket!).ticket.slip!.round, { signal });
+    }
   }
 
   async #answer(
@@ -130,6 +165,12 @@ export class Checker {
     signal?: AbortSignal,
   ): Promise<TicketAnswer> {
     const code = codeOn(this.client.chain.hash, query.code);
+    if (code.slip) {
+      if (query.ticket !== undefined) query = { ...query, ticket: readTicket(query.ticket).ticket }; // to read it once
+      const value = await getRound((await this.onSlip(query, signal)).round!);
+      if (!value) await this.#latest(signal); // for the lineage that its own round would bring
+      return this.#slips.answer(query, value);
+    }
     const parts = await stamps.get(code.claim, signal);
     const { round } = parts.place(code);
     return parts.answer(query, round ? await getRound(round) : undefined);

@@ -57,6 +57,12 @@ export async function unretiredIn(dir: string): Promise<Set<string>> {
   return claims;
 }
 
+/** Every registered batch, in the order of their IDs. */
+export async function claimsIn(dir: string): Promise<string[]> {
+  const names = await Promise.all(["waiting", "done", "spare"].map((state) => namesIn(`${dir}/${state}`)));
+  return [...new Set(names.flat().flatMap((name) => claimIn(name) ?? []))].sort();
+}
+
 export const isNotOurFolder = (error: unknown) =>
   hasCode(error, "invalid") || (error as { code?: string }).code === "EACCES";
 

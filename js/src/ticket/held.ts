@@ -37,6 +37,8 @@ export class Held {
   overdue = Infinity;
   /** When it was last used. A batch with no stamp yet has no such time, and stays. */
   used?: number;
+  /** All that have been saved, or are being, whether or not the stamp holds them. */
+  draws?: Batch;
   #file?: BatchFile;
   #release!: () => void;
   #stamp!: () => void;
@@ -49,6 +51,7 @@ export class Held {
     /** When its claim may be sent, which in a copy of a folder is never. */
     readonly turn = 0,
   ) {
+    this.draws = copies[0]?.batch;
     this.provable = new Promise((resolve) => (this.#release = resolve));
     this.stamped = new Promise((resolve) => (this.#stamp = resolve));
   }

@@ -1,5 +1,6 @@
 // Giving out tickets in batches, in Node.
 import type { Chain } from "../beacon/chain.js";
+import { equal } from "../bytes.js";
 import type { CallOptions, Client } from "../client/client.js";
 import { orAbort, sleep } from "../client/http.js";
 import type { Organiser } from "../draw/organiser.js";
@@ -15,10 +16,49 @@ import { checkBacklog, overdueAt, PATIENCE, Pulse, SILENCE, stalled } from "./gu
 import { Held, NOT_OURS } from "./held.js";
 import { copied, marksIn, occupy, takeOver, turnOf } from "./original.js";
 import { codeOn } from "./parts.js";
-import { makeTicketPlan, type Ticket } from "./ticket.js";
+import { Orders, type Sale, soldIn, type Source, ticketIn } from "./orders.js";
+import { SlipDesk } from "./slip-desk.js";
+import { makeTicketPlan, partBytes, planOf, type Ticket, type TicketPlan } from "./ticket.js";
 import { blockTime, closingGap, lookahead } from "./claims.js";
 
-export type { Report };
+export type { Report, Sale };
+
+/** What asks for one ticket. */
+export type Order = Draw & Terms;
+
+interface Terms {
+  /**
+   * The seller's own name for the sale, in up to 128 ASCII characters with no space. No ticket shows it. Without one,
+   * each call makes a new draw.
+   */
+  order?: string;
+  /**
+   * Asks for a ticket that is drawn in seconds and holds its whole proof, and is not registered. It comes within about
+   * three seconds, and its buyer then has about two.
+   */
+  postmarked?: boolean;
+  /** A registered ticket's whole second. Otherwise that is as late as costs no time, and in 5 s at the soonest. */
+  closes?: Date;
+}
+
+/** An office's figures, as a relay serves them. The counts start when it is opened. */
+export interface Stats {
+  /** Tickets sold, of each kind. */
+  registered: number;
+  postmarked: number;
+  /** Orders that had a ticket already. */
+  repeated: number;
+  /** Sound orders that got none, because of the office's disk or the beacon. */
+  refused: number;
+  /** Slips sent, and those of them that got no postmark in time. */
+  slips: number;
+  missed: number;
+  /** Batches that await their stamps, and those of them that should have reached a block by now. */
+  unstamped: number;
+  overdue: number;
+}
+
+const tooLate = () => new TallyglassError("too-late", "the ticket's closing second has passed");
 
 /** How many seconds a ticket has to reach its buyer, unless its closing second is chosen. */
 const LEAST_NOTICE = 5;
@@ -44,8 +84,9 @@ function nextCut(chain: Chain, now: number): { at: number; round: number } {
 }
 
 /**
- * Gives out one organiser's tickets, puts their plans in batches, and registers each batch with one claim. A ticket has
- * one result. If that is slow to come, wait: a second ticket would let whoever holds both choose between two results.
+ * Gives out one organiser's tickets, and puts their plans in batches. It has each batch postmarked, or registers it with
+ * one claim. A ticket has one result. If that is slow to come, wait: a second ticket would let whoever holds both choose
+ * between two results.
  */
 export class Office {
   readonly #client: Client;
@@ -54,6 +95,11 @@ export class Office {
   readonly #key: CryptoKey;
   readonly #life = new AbortController();
   readonly #pulse: Pulse;
+  readonly #orders: Orders;
+  readonly #desk: SlipDesk;
+  readonly #counts = { registered: 0, postmarked: 0, repeated: 0, refused: 0 };
+  /** The orders with a name that are under way. */
+  readonly #selling = new Map<string, Promise<Ticket>>();
   readonly #held = new Map<string, Held>();
   readonly #reads = new Map<string, Promise<Held | undefined>>();
   readonly #unstamped = new Set<Held>();
@@ -66,6 +112,8 @@ export class Office {
   private constructor(client: Client, folder: Folder, key: CryptoKey) {
     [this.#client, this.#checker, this.#folder, this.#key] = [client, new Checker(client), folder, key];
     this.#pulse = new Pulse(client, this.#life.signal);
+    this.#orders = new Orders(folder, client.chain);
+    this.#desk = new SlipDesk(client, folder, this.#pulse, this.#orders);
   }
 
   /**
@@ -91,6 +139,7 @@ export class Office {
       throw error;
     }
     office.#run((signal) => office.#keepTime(signal));
+    office.#run((signal) => office.#desk.run(signal));
     return office;
   }
 
@@ -116,6 +165,19 @@ export class Office {
     return this.#since === undefined;
   }
 
+  get stats(): Stats {
+    const overdue = [...this.#unstamped].filter(({ isSeen, overdue }) => !isSeen && Date.now() > overdue).length;
+    return { ...this.#counts, ...this.#desk.counts, unstamped: this.#unstamped.size, overdue };
+  }
+
+  /**
+   * The tickets that were sold from a time on, and perhaps some that were open then. The registered ones come first, and
+   * then the postmarked ones by number. If a file cannot be read whole, it fails after the last sale that can.
+   */
+  sold({ since = new Date(0) }: { since?: Date } = {}): AsyncIterable<Sale> {
+    return soldIn(this.#folder, this.#client.chain, this.#key, +since);
+  }
+
   /** Stops the office at once. Tickets whose batch is not registered yet need the folder to be opened again. */
   async close(): Promise<void> {
     const closed = new TallyglassError("unavailable", "the office is closed");
@@ -129,29 +191,81 @@ export class Office {
   }
 
   /**
-   * Gives the signed ticket for a plan, once that is on the disk. Calls at the same time share one write. Unless
-   * `closes` names a whole second, the ticket closes as late as costs no time, and in 5 s at the soonest. It fails as
-   * `unavailable` while the mirrors give no current round, or the office's claims are not reaching the chain.
+   * Gives the ticket for a plan, once that is on the disk. Calls at the same time share one write. It fails as
+   * `unavailable` while the mirrors give no current round, the office's claims are not reaching the chain, or its slips
+   * get no postmark.
+   *
+   * A call with an `order` is safe to repeat after any failure, and after a crash. If that has a ticket it gets the same
+   * one, which may have closed, or fails as `taken` if it asked for another. That holds for the last day on which the
+   * folder sold, up to its newest million sales.
    */
-  async submit({ closes, ...draw }: Draw & { closes?: Date }): Promise<Ticket> {
+  async submit({ closes, order, postmarked = false, ...draw }: Order): Promise<Ticket> {
     this.#life.signal.throwIfAborted();
     if (this.isCopy) throw copied(this.#folder.dir);
     const { chain } = this.#client;
     const plan = makeTicketPlan(chain, draw);
-    await this.#pulse.check();
+    if (order !== undefined && (typeof order !== "string" || !/^[!-~]{0,128}$/.test(order)))
+      throw new TypeError("an order has up to 128 ASCII letters, digits and signs, and no space");
+    if (postmarked && closes)
+      throw new TypeError("a postmarked ticket closes seconds after its sale, so no other time can be chosen");
+    const sell = () => this.#sellNew(plan, { closes, order: order || undefined, postmarked });
+    if (!order) return sell();
+    if (!this.#selling.has(order)) {
+      this.#selling.set(
+        order,
+        this.#sellOnce(order, sell).finally(() => this.#selling.delete(order)),
+      );
+    }
+    const ticket = await this.#selling.get(order)!;
+    const isAlike = equal(partBytes(plan, chain.hash, ticket.salt), partBytes(planOf(ticket), chain.hash, ticket.salt));
+    if (isAlike && !!ticket.slip === !!postmarked && (!closes || +closes === +codeOn(chain.hash, ticket.ticket).closes))
+      return structuredClone(ticket);
+    throw new TallyglassError("taken", `the order has been used for another ticket, ${ticket.ticket}`);
+  }
+
+  async #sellOnce(order: string, sell: () => Promise<Ticket>): Promise<Ticket> {
+    const at = await this.#orders.find(order);
     this.#life.signal.throwIfAborted();
-    const now = Date.now();
+    if (!at) return sell();
+    this.#counts.repeated++;
+    const draws = await this.#drawsIn(at.source);
+    for (let k = 0; draws && k < draws.size; k++) {
+      const part = (at.line + k) % draws.size; // damage may have joined or split earlier lines
+      if (draws.order(part) === order) return ticketIn(draws, part, this.#key);
+    }
+    throw new TallyglassError("withheld", "the ticket is withheld: the order's line in its batch is lost");
+  }
+
+  async #drawsIn({ claim, slip }: Source) {
+    return slip ? this.#desk.sheetIn(slip) : (await this.#heldOf(claim!))?.draws;
+  }
+
+  async #sellNew(plan: TicketPlan, { closes, order, postmarked }: Terms): Promise<Ticket> {
+    try {
+      await this.#pulse.check();
+      this.#life.signal.throwIfAborted();
+      const ticket = await (postmarked ? this.#desk.sell(plan, order) : this.#sellInBatch(plan, closes, order));
+      this.#counts[postmarked ? "postmarked" : "registered"]++;
+      return ticket;
+    } catch (error) {
+      if (!(error instanceof TallyglassError) || error.code === "unavailable") this.#counts.refused++;
+      throw error;
+    }
+  }
+
+  async #sellInBatch(plan: TicketPlan, closes?: Date, order?: string): Promise<Ticket> {
+    const [{ chain }, now] = [this.#client, Date.now()];
     const free = +chain.due(nextCut(chain, now).round) - closingGap(chain);
     const second = closes ? +closes / 1000 : Math.floor(Math.max(free / 1000, now / 1000 + LEAST_NOTICE + 1));
     check(Number.isInteger(second) && 1000 * second < Date.UTC(10000), "a ticket closes at a whole second");
-    const tooLate = () => new TallyglassError("too-late", "the ticket's closing second has passed");
     if (1000 * second <= now) throw tooLate();
     const needsCut = this.#open?.file.hasRoom === false;
     checkBacklog(this.#unstamped, needsCut);
     if (needsCut || this.#isOpenTooLong()) this.#cut();
     const { file, begun } = this.#open ?? this.#begin(now);
-    const part = file.batch.add(plan, second);
+    const part = file.batch.add(plan, second, order);
     await file.save();
+    this.#orders.note(order, { claim: file.batch.claim }, part);
     const ticket = await file.batch.signed(part, this.#key);
     // The disk, or the whole process, may stand still for any time.
     if (Date.now() - begun > 4 * LONGEST_OPEN * blockTime(chain)) throw stalled();
@@ -162,7 +276,7 @@ export class Office {
   /**
    * Waits until a ticket's batch is cut, and gives the ticket with its path. Whoever has that needs nothing more from
    * the organiser, so send it to the player before the round. For a batch that is read from the folder it waits for the
-   * stamp, since the file may be an old copy.
+   * stamp, since the file may be an old copy. A postmarked ticket had its path when it was sold.
    */
   async prove(code: string, { signal }: CallOptions = {}): Promise<Ticket> {
     return this.#prove(code, "provable", signal);
@@ -181,6 +295,7 @@ export class Office {
 
   async #prove(code: string, stage: "provable" | "stamped", signal?: AbortSignal): Promise<Ticket> {
     const place = codeOn(this.#client.chain.hash, code);
+    if (place.slip) return this.#desk.ticketAt(place);
     const held = await this.#heldOf(place.claim);
     check(held, NOT_OURS);
     await orAbort(held[stage], signal);
@@ -242,6 +357,7 @@ export class Office {
   #begin(begun: number): { file: BatchFile; begun: number } {
     const batch = Batch.start(this.#folder.organiser, this.#client.chain, begun);
     const [held, file] = [new Held(batch.claim), new BatchFile(batch, this.#folder)];
+    held.draws = batch;
     this.#held.set(batch.claim, held);
     this.#open = { held, file, begun };
     return this.#open;
@@ -262,6 +378,7 @@ export class Office {
       for (const [claim, { used }] of this.#held) {
         if (used && Date.now() - used > KEPT_IN_MEMORY) this.#held.delete(claim);
       }
+      this.#desk.forget(Date.now() - KEPT_IN_MEMORY);
     }
   }
 

@@ -77,7 +77,7 @@ export function turnOf(chain: Chain, since: number, claim: string): number {
 
 /** Keeps a mistyped name from passing for an office that has sold nothing. */
 export async function checkExists(dir: string): Promise<void> {
-  const isKnown = (name: string) => ["waiting", "done", "spare"].includes(name);
+  const isKnown = (name: string) => ["waiting", "done", "spare", "slips"].includes(name);
   if (!(await namesIn(dir)).some(isKnown)) throw new TypeError(`${dir} is no office's folder`);
 }
 

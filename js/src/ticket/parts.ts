@@ -2,66 +2,19 @@
 import { Chain } from "../beacon/chain.js";
 import type { Round } from "../beacon/round.js";
 import { fromHex, hash, toHex, u64 } from "../bytes.js";
-import { type Result, resultOf } from "../draw/methods.js";
-import { drawsNumbers, filled, type Summary } from "../draw/plan.js";
-import { checkChain, checkList, checkResult, type Entrants } from "../draw/receipt.js";
-import { check, TallyglassError } from "../errors.js";
+import { filled } from "../draw/plan.js";
+import { check, malformed } from "../errors.js";
 import { anyHex, array, type Document, object, parse, unparse } from "../json.js";
-import { codeText, parseCode, type Place } from "../registry/code.js";
+import { codeText, type Place } from "../registry/code.js";
 import { earliestAfter, idBytes, idText } from "../registry/id.js";
 import { holdsPart } from "../registry/parts.js";
 import type { Stamp } from "../registry/stamp.js";
-import { isSigned, planOf, readTicket, type Ticket, type TicketPlan } from "./ticket.js";
 import { isBatch, isInSeries, readSeries } from "./claims.js";
+import { codeOn, describe, drawn, readQuery, type TicketAnswer, type TicketQuery } from "./query.js";
+import { Slips } from "./slip.js";
+import { isSigned, planOf, type TicketPlan } from "./ticket.js";
 
-/** What the holder of a ticket knows. */
-export interface TicketQuery {
-  /**
-   * It must be the code that the user had before its closing second, and never one from a receipt: an organiser can
-   * give one plan many positions, and show the receipt that it likes.
-   */
-  readonly code: string;
-  /** The ticket or its receipt. A draw of a series needs neither. */
-  readonly ticket?: Document | Ticket;
-  /** It is needed for the result of a draw among entrants. */
-  readonly entrants?: Entrants;
-}
-
-/** All that is proved about a ticket. No status is a reason to draw again, or an organiser could choose among results. */
-export interface TicketAnswer {
-  readonly ticket: string;
-  /**
-   * `withheld` means that its organiser did not register it, or has not shown its path. `void` means that its series
-   * was registered only after the block of its round.
-   */
-  readonly status: "pending" | "registered" | "drawn" | "withheld" | "void";
-  /** Why it is withheld or void. */
-  readonly why?: string;
-  readonly closes: Date;
-  /** How far a pending answer reaches. If that is past, the servers are behind or lying. */
-  readonly asOf?: Date;
-  readonly organiser?: string;
-  readonly round?: number;
-  readonly due?: Date;
-  /** They are known from the ticket, or from a series' claim, which holds no title. */
-  readonly rules?: Omit<TicketPlan, "entrants">;
-  readonly entrants?: Summary;
-  /** Whether the claim is shown to hold this draw, so that nothing is left to withhold. */
-  readonly proved: boolean;
-  /** A withheld ticket has its organiser's signature, which shows who is to blame. */
-  readonly signed?: true;
-  /** It is there if the ticket is drawn. */
-  readonly result?: Result;
-  /** The only result that a withheld ticket can have. It is no fair draw: such a ticket may be newer than its round. */
-  readonly owed?: Result;
-}
-
-/** Reads a code, and fails as `wrong-chain` unless it names the chain with this hash. */
-export function codeOn(chain: string, code: string): Place {
-  const place = parseCode(code);
-  if (chain.toLowerCase().startsWith(place.chain)) return place;
-  throw new TallyglassError("wrong-chain", `the ticket is for the chain whose hash begins with ${place.chain}`);
-}
+export { codeOn, type TicketAnswer, type TicketQuery };
 
 /** The ID under which a whole series or batch is looked up. It names no draw, so show users the code. */
 export const idOf = ({ claim }: Pick<Place, "claim">): string => idText(fromHex(claim));
@@ -103,14 +56,7 @@ export class Parts {
 
   /** The value is the ticket's verified round, if that has come. A refusal says nothing of the draw. */
   answer(query: TicketQuery, value?: Round): TicketAnswer {
-    const code = codeOn(this.chain.hash, query.code);
-    const text = codeText(code);
-    const { ticket, leaf } = query.ticket === undefined ? {} : readTicket(query.ticket);
-    check(!ticket || ticket.ticket === text, `the file is of another ticket, ${ticket?.ticket}`);
-    if (ticket) checkChain({ ...ticket, version: 1 }, this.chain);
-    check(ticket || query.entrants === undefined, "only the ticket's file can show which list it binds");
-    const list = query.entrants === undefined ? undefined : checkList(ticket!, query.entrants);
-
+    const { code, ticket, leaf, list } = readQuery(this.chain, query);
     const placed = this.place(code);
     const { claim } = this.stamp;
     const ofSeries = code.leaf ? undefined : this.#series;
@@ -119,13 +65,10 @@ export class Parts {
     const isRegistered = placed.status === "registered";
     const proved = isRegistered && !!plan && (!leaf || holdsPart(claim!, code.part, leaf, ticket!.path ?? []));
     const known = { ...(organiser && { organiser }), ...(plan && describe(plan)) };
-    let answer: TicketAnswer = { ticket: text, closes: code.closes, ...placed, ...known, proved };
+    let answer: TicketAnswer = { ticket: codeText(code), closes: code.closes, ...placed, ...known, proved };
     if (isRegistered && value) {
-      check(value.round === placed.round, `the ticket's round is ${placed.round}, not ${value.round}`);
-      if (plan && !list && !drawsNumbers(plan)) throw new TypeError("this ticket needs its list of entrants");
       const seed = toHex(hash("part-seed", fromHex(claim!.hash), u64(code.part)));
-      const result = plan && resultOf(plan, seed, value.randomness, list);
-      if (ticket?.result) checkResult(ticket.result, result!);
+      const result = drawn({ plan, ticket, list }, seed, placed.round!, value);
       const why = "its round is out, and its organiser owes the receipt that shows it in the batch";
       if (proved) return { ...answer, status: "drawn", result };
       answer = { ...answer, status: "withheld", why, ...(result && { owed: result }) };
@@ -134,27 +77,28 @@ export class Parts {
   }
 }
 
-const describe = ({ entrants, ...rules }: TicketPlan) => ({ rules, ...(entrants && { entrants }) });
-
-const bundleShape = object<{ info: string; lineage?: readonly string[]; stamp: string; rounds: readonly string[] }>(
+const bundleShape = object<{ info: string; lineage?: readonly string[]; stamp?: string; rounds: readonly string[] }>(
   { info: unparse, lineage: filled(anyHex), stamp: anyHex, rounds: array(unparse) },
-  ["lineage"],
+  ["lineage", "stamp"],
 );
 
 /**
- * Checks the file that the receipts of a code's series or batch share, against the hash of a chain that you trust.
+ * Checks the file that the receipts of a code's series, batch or slip share, against the hash of a chain that you trust.
  * What it returns answers for any of those receipts, with no mirror.
  */
 export function verifyBundle(file: Document, trusted: string, code: string): (query: TicketQuery) => TicketAnswer {
-  const id = idOf(codeOn(trusted, code));
+  const place = codeOn(trusted, code);
   const bundle = bundleShape(parse(file), "bundle");
   const chain = Chain.verify(bundle.info, trusted);
   chain.extend(JSON.stringify({ handovers: bundle.lineage ?? [], total: 0 }));
-  const parts = new Parts(chain, chain.verifyStamp(id, fromHex(bundle.stamp)));
-  check(parts.stamp.claim, "the bundle's stamp has no claim");
+  if (!bundle.stamp !== !!place.slip) throw malformed("a bundle has a stamp, unless its tickets are postmarked");
+  const parts = bundle.stamp
+    ? new Parts(chain, chain.verifyStamp(idOf(place), fromHex(bundle.stamp)))
+    : new Slips(chain);
+  check(parts instanceof Slips || parts.stamp.claim, "the bundle's stamp has no claim");
   const rounds = new Map(bundle.rounds.map((text) => chain.verifyRound(text)).map((value) => [value.round, value]));
   return (query) => {
-    const { round = 0 } = parts.place(codeOn(chain.hash, query.code));
+    const { round = 0 } = parts instanceof Slips ? parts.answer(query) : parts.place(codeOn(chain.hash, query.code));
     check(!round || rounds.has(round), `the bundle lacks round ${round}`);
     return parts.answer(query, rounds.get(round));
   };

@@ -46,3 +46,41 @@ test("tickets outlast a restart of their office, and get one result", async (t) 
   const words = "ticket find --chains chains.json --json --receipt receipt.json".split(" ");
   assert.deepEqual(JSON.parse(net.tallyglass(...words, tickets[7].ticket)).result, receipts[7].result);
 });
+
+test("Node and Go sell postmarked tickets from one folder, and check each other's", async (t) => {
+  const net = await startDevnet("--members", "4");
+  t.after(() => net.stop());
+  const file = JSON.stringify({ beacon: { chain: net.chain, urls: [net.mirrors[0].url] } });
+  const [client, organiser] = [await new Chains(file).forDraws(), Organiser.generate()];
+  const [player, dir] = [new Checker(await new Chains(file).forDraws()), join(net.dir, "office/batches")];
+  const dice = { title: "<dice>", method: "integers", count: 20, range: { min: 1, max: 6 } };
+  const run = (words, ...rest) => net.tallyglass("ticket", ...words.split(" "), "--chains", "chains.json", ...rest);
+  await client.wait(1);
+
+  let office = await Office.open(client, organiser, dir);
+  t.after(() => office.close());
+  const sell = async (order) => player.accept(await office.submit({ ...dice, order, postmarked: true }));
+  const tickets = await Promise.all(Array.from({ length: 200 }, (_, i) => sell(`<${i}>`)));
+  const answers = await Promise.all(tickets.map((ticket) => player.wait({ code: ticket.ticket, ticket })));
+  assert.equal(new Set(answers.map(({ result }) => String(result.integers))).size, tickets.length);
+  await office.close();
+
+  writeFileSync(join(net.dir, "chains.json"), file);
+  writeFileSync(join(net.dir, "office/organiser.key"), organiser.keyFile());
+  writeFileSync(join(net.dir, "ticket.json"), JSON.stringify(tickets[7]));
+  assert.deepEqual(JSON.parse(run("find --json --receipt ticket.json", tickets[7].ticket)).result, answers[7].result);
+  writeFileSync(
+    join(net.dir, "plans.jsonl"),
+    ["<7>", "<go>"].map((order) => JSON.stringify({ ...dice, order })).join("\n"),
+  );
+  const [again, fromGo] = run("sell plans.jsonl").trim().split("\n").map(JSON.parse);
+  assert.deepEqual(again, tickets[7]);
+  const { sold, gaps, faults } = JSON.parse(run("audit --json office"));
+  assert.deepEqual([sold, gaps, faults], [201, [], []]);
+  assert.deepEqual(await Office.check(client, organiser, dir), JSON.parse(run("check --json office")));
+
+  office = await Office.open(client, organiser, dir);
+  assert.deepEqual(await office.submit({ ...dice, order: "<go>", postmarked: true }), fromGo);
+  const { result } = await player.wait({ code: fromGo.ticket, ticket: fromGo });
+  assert.deepEqual((await office.result(fromGo.ticket)).result, result);
+});

@@ -123,7 +123,9 @@ function show(): void {
   if (!report) return;
   if (open) introduce(open, report);
   countDownTo(
-    (report.answer ?? report.ticket)?.status === "registered" && !report.failed && !report.randomness
+    ["registered", "postmarked"].includes((report.answer ?? report.ticket)?.status ?? "") &&
+      !report.failed &&
+      !report.randomness
       ? report.due
       : undefined,
   );

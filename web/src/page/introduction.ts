@@ -1,5 +1,5 @@
 // The top of a draw's own page, and which files it asks for.
-import { looksLikeCode } from "../../../js/src/registry/code.js";
+import { looksLikeCode, parseCode } from "../../../js/src/registry/code.js";
 import type { Report } from "../worker/report.js";
 import { type Address, closingOf } from "./address.js";
 import { beacon, earliestDraw } from "./beacon.js";
@@ -22,12 +22,15 @@ export function introduce(
   byId("draw-rules").textContent = rules ? sentence(describe(rules)) : "";
   byId("draw-id").textContent = id;
   byId("draw-closes").textContent = moment(closingOf(id));
-  const soonest = beacon.info && `Not before ${moment(earliestDraw(beacon.info, id, plan?.registration?.wait))}`;
+  const isPostmarked = looksLikeCode(id) && !!parseCode(id).slip;
+  const soonest = isPostmarked
+    ? undefined
+    : beacon.info && `Not before ${moment(earliestDraw(beacon.info, id, plan?.registration?.wait))}`;
   byId("draw-due").textContent =
     (answer ?? ticket)?.status === "void" ? "Never" : due ? moment(due) : (soonest ?? "After closing");
   byId("draw-id-title").textContent = looksLikeCode(id) ? "Ticket’s code" : "Draw ID";
   if (looksLikeCode(id)) {
-    byId("list").parentElement!.hidden = (!ticket || !!series) && files.length === 0;
+    byId("list").parentElement!.hidden = !isPostmarked && (!ticket || !!series) && files.length === 0;
     placeInputs("outcome");
     return hintAtList("and the list of entrants, if it has one", "The ticket’s file, or its receipt");
   }

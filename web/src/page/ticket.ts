@@ -1,4 +1,4 @@
-// What has become of a ticket of a series or a batch, in plain words.
+// What has become of a ticket of a series, a batch or a slip, in plain words.
 import { codeText, parseCode } from "../../../js/src/registry/code.js";
 import type { Report } from "../worker/report.js";
 import { now } from "./beacon.js";
@@ -23,6 +23,12 @@ function withheld({ ticket, plan, randomness }: Report): Headline {
     signed && " The ticket has its organiser’s signature, so keep its file as evidence.",
     owed && " Below is the only result that it can have. That is not shown to be fair.",
   ];
+}
+
+/** The headline of a postmarked ticket's code that has come without the ticket. */
+export function needsFile({ kind, id, plan }: Report): Headline | undefined {
+  if (kind !== "ticket" || plan || !parseCode(id!).slip) return undefined;
+  return ["warn", "Now add this ticket’s file", "It is postmarked, so its file holds its proof, and no mirror does."];
 }
 
 /** The headline of any ticket that has no fair result, or none yet. */
@@ -52,12 +58,14 @@ export function notDrawn(report: Report): Headline | undefined {
   return [
     "plain",
     `Waiting for its draw on ${moment(+due!)}`,
-    `Its ${report.series ? "series" : "batch"} is registered. `,
+    status === "postmarked" ? "It is postmarked. " : `Its ${report.series ? "series" : "batch"} is registered. `,
     rest,
   ];
 }
 
 export function ticketSteps({ ticket, series }: Report): Step[] {
+  if (ticket!.postmarked)
+    return [["good", "A quorum of the members postmarked this ticket before anybody could know the value."]];
   const whole = series ? "series" : "batch";
   return [
     ["good", `The ${whole} was registered before anybody could know the value.`],

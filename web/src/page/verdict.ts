@@ -7,7 +7,7 @@ import { now } from "./beacon.js";
 import { type Child, el, facts, groups, name, notice, type Tone } from "./dom.js";
 import { fate } from "./finder.js";
 import { fatesOfRows } from "./questions.js";
-import { notDrawn, ticketSteps } from "./ticket.js";
+import { needsFile, notDrawn, ticketSteps } from "./ticket.js";
 import { fileList } from "./tray.js";
 import { counted, describe, hasBets, moment, number, sentence } from "./words.js";
 
@@ -376,7 +376,9 @@ const MARKS = { good: "Passed", bad: "Failed", warn: "Open", plain: "Note", busy
 
 export function verdict(report: Report, known: Knowledge) {
   const headline =
-    refusal(report, known) ?? (report.ticket ? ofTicket : report.kind === "id" ? ofId : ofFiles)(report, known);
+    refusal(report, known) ??
+    needsFile(report) ??
+    (report.ticket ? ofTicket : report.kind === "id" ? ofId : ofFiles)(report, known);
   const items = steps(report, known).map(([tone, ...text]) =>
     el(`li.${tone}`, el("span.unseen", `${MARKS[tone]}: `), ...text),
   );

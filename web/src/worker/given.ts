@@ -77,7 +77,7 @@ function kindOf(file: Uint8Array, name: string): Kind {
     return /\.json$/i.test(name) && /^\s*\{\s*"(plan_hash|plan|version)"/.test(start) ? "receipt" : "list";
   }
   if ("ticket" in fields && "chain" in fields) return "ticket";
-  if ("stamp" in fields && "rounds" in fields) return "bundle";
+  if ("info" in fields && "rounds" in fields) return "bundle";
   if (!("plan" in fields)) return "method" in fields && "chain" in fields ? "plan" : "list";
   return "entries" in fields ? "proofs" : "position" in fields ? "proof" : "receipt";
 }

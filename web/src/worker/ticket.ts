@@ -1,5 +1,5 @@
-// The draw behind a ticket's code, which is one of a series or a batch. The code decides the result, and comes only from
-// the reader. A link or a file can add the plan and the path, or be refused.
+// The draw behind a ticket's code, which is one of a series, a batch or a slip. The code decides the result, and comes
+// only from the reader. A link or a file can add the plan and the path, or be refused.
 import { concat, toHex } from "../../../js/src/bytes.js";
 import { drawsNumbers } from "../../../js/src/draw/plan.js";
 import { check } from "../../../js/src/errors.js";
@@ -7,8 +7,9 @@ import { Client, type Round } from "../../../js/src/index.js";
 import { CLAIM_SIZE } from "../../../js/src/registry/claim.js";
 import { tidied } from "../../../js/src/registry/id.js";
 import { readSeries } from "../../../js/src/ticket/claims.js";
-import { parseCode, parseTicket, type Ticket, ticketAt } from "../../../js/src/ticket/index.js";
+import { Checker, parseCode, parseTicket, type Ticket, ticketAt } from "../../../js/src/ticket/index.js";
 import { codeOn, idOf, Parts, verifyBundle } from "../../../js/src/ticket/parts.js";
+import { Slips } from "../../../js/src/ticket/slip.js";
 import { isSigned, minuteOf, readTicket, termsOf } from "../../../js/src/ticket/ticket.js";
 import { isLate } from "./clock.js";
 import { documentsIn, each, objectsIn, ofKind, type Piece, pieceOf, readFiles, takeLists } from "./given.js";
@@ -60,9 +61,16 @@ function readTickets(report: Report, pieces: Piece[]): void {
   });
 }
 
+/** The first ticket among some files, without any result. */
+function ticketIn(pieces: Piece[]): Ticket {
+  return { ...parseTicket(ofKind(pieces, "ticket", "tickets")[0].bytes), result: undefined };
+}
+
 /** Holds every file to the stamp and the round. A ticket and its receipt may both be there, and one path is enough. */
-function answer(report: Report, pieces: Piece[], parts: Parts, round?: Round): void {
-  let query = { code: report.id! };
+function answer(report: Report, pieces: Piece[], parts: Parts | Slips, round?: Round): void {
+  // A postmarked ticket's code says nothing by itself. Any result in its file is judged below.
+  const bare = parts instanceof Slips && { ticket: ticketIn(pieces), entrants: verified.list };
+  let query = { code: report.id!, ...bare };
   let best = parts.answer(query, round);
   each(ofKind(pieces, "ticket", "tickets"), ({ bytes, standing }) => {
     const asked = { ...query, ticket: parseTicket(bytes), entrants: verified.list };
@@ -105,16 +113,24 @@ export async function followTicket(url: string, known: Known, code: string, frag
     if (report.plan) await takeLists(report, pieces);
 
     step = "document";
-    const signed = linked && link.signature && signedSeries(linked, link.signature);
-    const stamp = await finalStamp(client, idOf(place), signed, (pending) => {
-      answer(report, pieces, new Parts(chain, pending));
-      return report;
-    });
-    const parts = new Parts(chain, stamp);
-    answer(report, pieces, parts);
-    report.series = stamp.claim && readSeries(stamp.claim)?.series;
+    let parts: Parts | Slips;
+    if (place.slip) {
+      if (!report.plan) return report;
+      await new Checker(client).onSlip({ code, ticket: ticketIn(pieces) });
+      parts = new Slips(chain);
+      answer(report, pieces, parts);
+    } else {
+      const signed = linked && link.signature && signedSeries(linked, link.signature);
+      const stamp = await finalStamp(client, idOf(place), signed, (pending) => {
+        answer(report, pieces, new Parts(chain, pending));
+        return report;
+      });
+      parts = new Parts(chain, stamp);
+      answer(report, pieces, parts);
+      report.series = stamp.claim && readSeries(stamp.claim)?.series;
+      if (report.round) report.late = await isLate(client, stamp, place.closes);
+    }
     if (!report.round) return report;
-    report.late = await isLate(client, stamp, place.closes);
 
     step = "result";
     const round = (await client.get(report.round).catch(() => tell({ report }))) ?? (await client.wait(report.round));
