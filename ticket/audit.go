@@ -31,7 +31,7 @@ type Numbers struct {
 	// Slips is how many have true postmarks, and Sold how many tickets they hold.
 	Slips int    `json:"slips"`
 	Sold  uint64 `json:"sold"`
-	// Unsold are in slips that show their plans and no postmark. That none came is only the office's word.
+	// Unsold are in slips that show no postmark. That none came is only the office's word, and so are their plans.
 	Unsold []Span `json:"unsold"`
 	// Gaps are in no sound slip, so they may hide any draws.
 	Gaps []Span `json:"gaps"`

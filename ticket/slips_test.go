@@ -408,3 +408,23 @@ func TestEachNumberIsCountedAsWhatItIs(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkRecallOrders times the wait of the first order after a restart, in a folder that has a million.
+func BenchmarkRecallOrders(b *testing.B) {
+	chain, organiser := chaintest.New(1, 4, spec.Params{}).Reader(), draw.NewOrganiser()
+	f, entries := must(openFolder(b.Context(), b.TempDir(), organiser, chain.Hash())), make([]*draw.Entry, 2000)
+	for first := 0; first < mostOrders; first += len(entries) {
+		for i := range entries {
+			entries[i] = must(draw.NewEntry(fmt.Sprintf("order-%030d", first+i), dice, nil))
+		}
+		sheet, _ := organiser.NewSheet(chain, uint64(10+first/len(entries)), uint64(first), entries)
+		must(0, f.saveSheet(stemOf(chain, sheet.Slip())+soldSuffix, sheet))
+	}
+	c := must(client.New(chain, []string{"http://mirror.test"}))
+	for b.Loop() {
+		o := &Office{client: c, folder: f}
+		if err := o.recallOrders(); err != nil || len(o.orders.where) != mostOrders {
+			b.Fatal(len(o.orders.where), err)
+		}
+	}
+}

@@ -117,7 +117,7 @@ If you get no receipt, give the signed ticket in its place, to see the result yo
 	cmd.Flags().StringVar(&f.file, "receipt", "", "a `FILE` that has the ticket or its receipt, alone or among others")
 	cmd.Flags().StringVar(&f.bundle, "bundle", "", "ask no mirror, and take the beacon's proofs from this `FILE`")
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait for as long as the ticket may still be drawn")
-	cmd.Flags().StringVar(&f.save, "save-bundle", "", "write a postmarked ticket's bundle to this `FILE`, once it is drawn")
+	cmd.Flags().StringVar(&f.save, "save-bundle", "", "write a drawn postmarked ticket's bundle to this `FILE`")
 	cmd.MarkFlagsMutuallyExclusive("bundle", "save-bundle")
 	addLineageFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("bundle", "committee")

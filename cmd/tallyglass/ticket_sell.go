@@ -139,7 +139,7 @@ It is safe while the office sells. It cannot tell whether a buyer got or accepte
 		},
 	}
 	f.addFlags(cmd)
-	cmd.Flags().StringVar(&since, "since", "", "leave out what had closed by this `TIME`, such as \"2030-01-31 19:00 UTC\"")
+	cmd.Flags().StringVar(&since, "since", "", "list the sales from this `TIME` on, such as \"2030-01-31 19:00 UTC\"")
 	return cmd
 }
 
@@ -180,10 +180,11 @@ func ticketAuditCommand() *cobra.Command {
 		Long: `Members let an organiser use each number once. So an office that holds draws in secret,
 and shows only some, has gaps. Audit needs only the office's folder "slips", and no key.
 
-It ends with status 1 if numbers are missing or sold twice, or a file is false. "unsold"
-numbers are in slips that, by the office's word, got no postmark in time. They should be rare.
+It ends with status 1 if numbers are missing or sold twice, or a file is false. It ends
+with 3 if some are "unsold": in slips that, by the office's word alone, got no postmark
+in time. Those should be rare, since any of them could have been a secret try.
 
-Buy a ticket first, and see that it has this organiser and a number below "next".
+Buy a ticket first, and see that it has this organiser and a sold number below "next".
 Nothing else shows that the newest slips are there.`,
 		Args: oneFile("office's folder"),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -212,6 +213,8 @@ func (f *ticketAuditFlags) audit(ctx context.Context, path string, stdout io.Wri
 	}
 	if len(n.Gaps)+len(n.Twice)+len(n.Faults) > 0 {
 		return invalid{errors.New("the office does not account for all of its numbers")}
+	} else if len(n.Unsold) > 0 {
+		return pending{errors.New("it has no gap, but nothing proves that its unsold numbers got no postmark")}
 	}
 	return err
 }
