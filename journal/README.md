@@ -107,6 +107,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [A chain for draws](chain-for-draws.md)
 - [Keeping every ticket](keeping-every-ticket.md)
 - [Copies of an office's folder](copies-of-an-office.md)
+- [Selling postmarked tickets, and orders that are safe to repeat](selling-postmarked-tickets.md)
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)
 - [Claims with parts: series, batches and tickets](claims-with-parts.md)
 - [Attacking tickets, leases and tiles](attacking-tickets-and-leases.md)

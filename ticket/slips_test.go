@@ -37,9 +37,10 @@ type town struct {
 	organiser *draw.Organiser
 	dir       string
 
-	mu     sync.Mutex
-	signed []spec.Slip
-	takes  func() time.Duration // to bring a postmark that it has signed
+	mu      sync.Mutex
+	signed  []spec.Slip
+	refused int
+	takes   func() time.Duration // to bring a postmark that it has signed
 }
 
 func inTown(t *testing.T, test func(*testing.T, *town)) {
@@ -86,6 +87,7 @@ func (w *town) sign(slip spec.Slip) (status int, takes time.Duration) {
 		w.t.Errorf("a slip came %v before its round", left)
 	}
 	if n := len(w.signed); n > 0 && (slip.Round <= w.signed[n-1].Round || slip.First < w.signed[n-1].End()) {
+		w.refused++
 		return http.StatusConflict, 0
 	}
 	w.signed = append(w.signed, slip)
@@ -237,8 +239,8 @@ func TestAnOrderHasOneTicketThroughCrashes(t *testing.T) {
 			}
 			count++
 		}
-		if n := w.audit(w.dir); count != runs*each || len(n.Unsold) == 0 || len(n.Gaps)+len(n.Twice)+len(n.Faults) > 0 {
-			t.Errorf("%d sales, %+v", count, n)
+		if n := w.audit(w.dir); count != runs*each || len(n.Unsold) == 0 || len(n.Gaps)+len(n.Twice)+len(n.Faults)+w.refused > 0 {
+			t.Errorf("%d sales, %d slips refused, %+v", count, w.refused, n)
 		}
 	})
 }
