@@ -105,6 +105,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
 - [A chain for draws](chain-for-draws.md)
+- [Postmarks](postmarks.md)
 - [Keeping every ticket](keeping-every-ticket.md)
 - [Copies of an office's folder](copies-of-an-office.md)
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)

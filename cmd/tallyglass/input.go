@@ -31,7 +31,7 @@ func chainFlag(text string) (hash spec.Hash, err error) {
 	return hash, nil
 }
 
-const organiserHelp = "the public `KEY` of an organiser whose draws are registered before all others; repeat it"
+const organiserHelp = "the public `KEY` of an organiser whose draws and slips go before all others; repeat it"
 
 func organisersFlag(texts []string) ([]spec.Hash, error) {
 	keys := make([]spec.Hash, len(texts))

@@ -14,6 +14,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/changes"
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
+	"tallyglass.example/tallyglass/internal/member/postmark"
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/registry"
@@ -41,6 +42,7 @@ const (
 
 	linkMemory, handshakeMemory, handoverSize = 128 << 10, 48 << 10, 32 << 10
 	parsed                                    = 3 // times as large as on the link, at most
+	keyMemory, slipMemory                     = 80, 200
 	record, lineagePage                       = 16 << 10, 64 << 10
 	handshakeIn, handshakeOut, packets        = 8 << 10, 1 << 10, 200 // bytes
 )
@@ -74,6 +76,8 @@ func worstCosts(members int) map[string]cost {
 	shaken := strangers.Handshakes.PerSecond + colluders*links*older.Knocks.PerSecond
 	accepted, open := strangers.Connections.PerSecond, int(strangers.Handshakes.Saved)
 
+	slipQuota, keyQuota := postmark.Quotas(n)
+
 	return map[string]cost{
 		"links": {memory: mib((f*links + 2*(n-f)) * linkMemory), files: float64(2 * (f*links + 2*(n-f)))},
 		"reading what colluders send": {
@@ -101,6 +105,7 @@ func worstCosts(members int) map[string]cost {
 			in:     mbit(strangers.Bytes.PerSecond), out: mbit(strangers.Bytes.PerSecond),
 		},
 		"readers": {memory: mib(2 * int(public.LargeBytes)), files: float64(2 * public.Connections)},
+		"slips":   {memory: mib(n * (keyQuota.All*keyMemory + int(postmark.MostPages(chain.Params))*slipQuota.All*slipMemory))},
 		"claims": {
 			memory: mib(parsed * (pool.Capacity + n*registry.MaxOffer) * registry.SignedSize),
 			disk:   heights * math.Ceil(float64(registry.MaxRecordSize)/4096) * 4096 / 1e9,

@@ -40,9 +40,9 @@ const (
 // A source is an upstream, with what the operator was last told about it.
 type source struct {
 	*upstream.Server
+	sponsoring
 	warned  atomic.Int64   // Unix time
 	gave    atomic.Uint64  // the last true round that it has given, first or not
-	strikes atomic.Int32   // against it as a sponsor of slips
 	told    atomic.Bool    // it has told its newest round since the start
 	tried   func()         // takes it out of the mirror's count of untried upstreams
 	objects rate.Sometimes // logs that it contradicts the store

@@ -203,7 +203,7 @@ func (m *mirror) run(stop context.Context) error {
 	sources := map[*upstream.Server]*source{}
 	var ordered []*source
 	for _, server := range m.Upstreams {
-		sources[server] = &source{Server: server, objects: rate.Sometimes{Interval: remindEvery}}
+		sources[server] = &source{Server: server, sponsoring: newSponsoring(), objects: rate.Sometimes{Interval: remindEvery}}
 		ordered = append(ordered, sources[server])
 	}
 	m.untried.Store(int64(len(ordered)))

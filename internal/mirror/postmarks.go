@@ -8,7 +8,10 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/slips"
@@ -23,7 +26,21 @@ const (
 	mostSponsors    = 5 // for one slip
 	// Each strike halves an upstream's chance of being asked. None is ruled out, so each can clear its name.
 	mostStrikes = 7
+	// mostAtOnce bounds the listed slips at one upstream, and the others. Each takes a connection, and a
+	// flood must leave room there for the mirror's own requests for rounds.
+	mostAtOnce = 48
 )
+
+// sponsoring is what a mirror knows of an upstream as a sponsor.
+type sponsoring struct {
+	strikes *atomic.Int32
+	places  map[bool]*semaphore.Weighted // by whether a slip is listed
+}
+
+func newSponsoring() sponsoring {
+	places := map[bool]*semaphore.Weighted{true: semaphore.NewWeighted(mostAtOnce), false: semaphore.NewWeighted(mostAtOnce)}
+	return sponsoring{new(atomic.Int32), places}
+}
 
 // sponsorsFor returns the live upstreams to ask for a postmark, in order. The first of all is meant to be the operator's
 // own member, which lists the same organisers. Those go there first, and others second, since any other may collude.
@@ -65,6 +82,11 @@ func (m *mirror) askSponsors(ctx context.Context, all []*source, slip spec.Signe
 	postmark, winner, err := upstream.First(ctx, servers, 0, sponsorPatience,
 		func(asked context.Context, s *upstream.Server) (spec.Postmark, error) {
 			note(func() { askings[s].began = time.Now() })
+			places := askings[s].places[listed]
+			if err := places.Acquire(asked, 1); err != nil {
+				return nil, err
+			}
+			defer places.Release(1)
 			postmark, err := s.Postmark(asked, m.Chain, slip)
 			if refusal, ok := errors.AsType[*upstream.Refusal](err); ok && refusal.Status == http.StatusConflict && s == all[0].Server {
 				cancel(slips.ErrUsed) // only the operator's own member is believed

@@ -107,3 +107,30 @@ func TestARelayPassesOnPostmarksAndItsOwnMembersRefusal(t *testing.T) {
 		}
 	})
 }
+
+func TestAFloodOfSlipsTakesFewConnectionsUpstreamAndDelaysNoListedOne(t *testing.T) {
+	ann := net.Slip("ann", 5, 0).Slip
+	bubble.Test(t, func(t *testing.T) {
+		s := startSponsors(t, func(slip spec.Slip) (spec.Postmark, error) {
+			if slip == ann {
+				return soundSponsor(slip)
+			}
+			time.Sleep(2 * time.Second)
+			return nil, slips.ErrNoQuorum
+		})
+		c := config(t.TempDir(), s.now, s.urls...)
+		c.Organisers = []spec.Hash{ann.Organiser}
+		m := start(t, c)
+		m.awaitStatus("/v1/rounds/1", 200)
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for i := range 300 {
+			slip := net.Slip(fmt.Sprint(i), 5, 0)
+			flood.Go(func() { apitest.Do(http.MethodPost, fmt.Sprintf("%s/v1/postmarks?slip=%x", m.url, slip.Bytes())) })
+		}
+		time.Sleep(time.Second)
+		if status, asked, took := s.ask(m, "ann"); status != 200 || len(asked) != 48+1 || took > 0 {
+			t.Errorf("a listed slip got %d after %v, as one of %d at the member", status, took, len(asked))
+		}
+	})
+}
