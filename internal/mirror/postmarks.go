@@ -26,6 +26,8 @@ const (
 	mostSponsors    = 5 // for one slip
 	// Each strike halves an upstream's chance of being asked. None is ruled out, so each can clear its name.
 	mostStrikes = 7
+	// An upstream begins with some, so that a mirror meets its silent ones one by one, and not all in its first rounds.
+	firstStrikes = 3
 	// mostAtOnce bounds the listed slips at one upstream, and the others. Each takes a connection, and a
 	// flood must leave room there for the mirror's own requests for rounds.
 	mostAtOnce = 48
@@ -39,11 +41,13 @@ type sponsoring struct {
 
 func newSponsoring() sponsoring {
 	places := map[bool]*semaphore.Weighted{true: semaphore.NewWeighted(mostAtOnce), false: semaphore.NewWeighted(mostAtOnce)}
-	return sponsoring{new(atomic.Int32), places}
+	s := sponsoring{new(atomic.Int32), places}
+	s.strikes.Store(firstStrikes)
+	return s
 }
 
 // sponsorsFor returns the live upstreams to ask for a postmark, in order. The first of all is meant to be the operator's
-// own member, which lists the same organisers. Those go there first, and others second, since any other may collude.
+// own member, which lists the same organisers. Those go there first, and others second while it serves them.
 func (m *mirror) sponsorsFor(all []*source, listed bool) []*source {
 	order, lots := slices.Clone(m.live(all)), map[*source]float64{}
 	for _, u := range order {
@@ -54,7 +58,7 @@ func (m *mirror) sponsorsFor(all []*source, listed bool) []*source {
 	if listed {
 		place = 0
 	}
-	if own := slices.Index(order, all[0]); own > place {
+	if own := slices.Index(order, all[0]); own > place && (listed || all[0].strikes.Load() < mostStrikes) {
 		order = slices.Insert(slices.Delete(order, own, own+1), place, all[0])
 	}
 	return order[:min(len(order), mostSponsors)]

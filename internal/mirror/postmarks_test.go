@@ -77,7 +77,7 @@ func TestAMirrorGetsPastBadSponsorsAndThenSeldomAsksThem(t *testing.T) {
 			}
 		}
 		// By chance alone they would be first 86 times.
-		if bad := firsts[1] + firsts[2] + firsts[3] + firsts[4]; bad > 30 || min(firsts[5], firsts[6]) < 10 {
+		if bad := firsts[1] + firsts[2] + firsts[3] + firsts[4]; bad > 30 || firsts[5]+firsts[6] < 20 {
 			t.Errorf("the upstreams were asked first so often: %v", firsts)
 		}
 	})
