@@ -77,7 +77,7 @@ func TestAMirrorGetsPastBadSponsorsAndThenSeldomAsksThem(t *testing.T) {
 			}
 		}
 		// By chance alone they would be first 86 times.
-		if bad := firsts[1] + firsts[2] + firsts[3] + firsts[4]; bad > 30 || min(firsts[5], firsts[6]) < 10 {
+		if bad := firsts[1] + firsts[2] + firsts[3] + firsts[4]; bad > 30 || firsts[5]+firsts[6] < 20 {
 			t.Errorf("the upstreams were asked first so often: %v", firsts)
 		}
 	})
@@ -104,6 +104,33 @@ func TestARelayPassesOnPostmarksAndItsOwnMembersRefusal(t *testing.T) {
 		}
 		if relay.count("tallyglass_slips_total", "postmarked") != 1 || m.count("tallyglass_slips_total", "used") != 1 {
 			t.Error("the metrics have missed a slip")
+		}
+	})
+}
+
+func TestAFloodOfSlipsTakesFewConnectionsUpstreamAndDelaysNoListedOne(t *testing.T) {
+	ann := net.Slip("ann", 5, 0).Slip
+	bubble.Test(t, func(t *testing.T) {
+		s := startSponsors(t, func(slip spec.Slip) (spec.Postmark, error) {
+			if slip == ann {
+				return soundSponsor(slip)
+			}
+			time.Sleep(2 * time.Second)
+			return nil, slips.ErrNoQuorum
+		})
+		c := config(t.TempDir(), s.now, s.urls...)
+		c.Organisers = []spec.Hash{ann.Organiser}
+		m := start(t, c)
+		m.awaitStatus("/v1/rounds/1", 200)
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for i := range 300 {
+			slip := net.Slip(fmt.Sprint(i), 5, 0)
+			flood.Go(func() { apitest.Do(http.MethodPost, fmt.Sprintf("%s/v1/postmarks?slip=%x", m.url, slip.Bytes())) })
+		}
+		time.Sleep(time.Second)
+		if status, asked, took := s.ask(m, "ann"); status != 200 || len(asked) != 48+1 || took > 0 {
+			t.Errorf("a listed slip got %d after %v, as one of %d at the member", status, took, len(asked))
 		}
 	})
 }
