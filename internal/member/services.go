@@ -241,7 +241,8 @@ func (s *Services) build() (err error) {
 func (s *Services) standing() postmark.Standing {
 	head := s.store.Head()
 	return postmark.Standing{
-		Now: s.Now(), Spent: max(head.Round, s.reveal.Spent()), Sealed: s.Chain.RoundsThrough(head.Sealed), CaughtUp: s.reveal.CaughtUp(),
+		Now: s.Now(), Spent: max(head.Round, s.reveal.Spent()),
+		Sealed: s.Chain.RoundsThrough(head.Sealed), CaughtUp: s.reveal.CaughtUp(),
 	}
 }
 

@@ -229,12 +229,7 @@ func (m *mirror) run(stop context.Context) error {
 			}
 		},
 	})
-	m.desk = slips.NewDesk(m.Chain.Params, m.Organisers, m.Now, func(slip spec.SignedSlip, listed bool) (spec.Postmark, error) {
-		return m.askSponsors(ctx, ordered, slip, listed)
-	})
-	if m.Registry != nil {
-		m.Registry.MustRegister(m.desk.Collectors()...)
-	}
+	m.openDesk(ctx, ordered)
 	serving, stopServing := context.WithCancel(ctx)
 	defer context.AfterFunc(stop, stopServing)()
 	group.Go(func() error {

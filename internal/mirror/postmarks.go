@@ -40,13 +40,24 @@ type sponsoring struct {
 }
 
 func newSponsoring() sponsoring {
-	places := map[bool]*semaphore.Weighted{true: semaphore.NewWeighted(mostAtOnce), false: semaphore.NewWeighted(mostAtOnce)}
-	s := sponsoring{new(atomic.Int32), places}
+	s := sponsoring{new(atomic.Int32), map[bool]*semaphore.Weighted{
+		true: semaphore.NewWeighted(mostAtOnce), false: semaphore.NewWeighted(mostAtOnce),
+	}}
 	s.strikes.Store(firstStrikes)
 	return s
 }
 
-// sponsorsFor returns the live upstreams to ask for a postmark, in order. The first of all is meant to be the operator's
+func (m *mirror) openDesk(ctx context.Context, all []*source) {
+	ask := func(slip spec.SignedSlip, listed bool) (spec.Postmark, error) {
+		return m.askSponsors(ctx, all, slip, listed)
+	}
+	m.desk = slips.NewDesk(m.Chain.Params, m.Organisers, m.Now, ask)
+	if m.Registry != nil {
+		m.Registry.MustRegister(m.desk.Collectors()...)
+	}
+}
+
+// sponsorsFor returns the live upstreams to ask, in order. The first of all is meant to be the operator's
 // own member, which lists the same organisers. Those go there first, and others second while it serves them.
 func (m *mirror) sponsorsFor(all []*source, listed bool) []*source {
 	order, lots := slices.Clone(m.live(all)), map[*source]float64{}
@@ -72,7 +83,9 @@ type asking struct {
 }
 
 // askSponsors is the source of the mirror's desk.
-func (m *mirror) askSponsors(ctx context.Context, all []*source, slip spec.SignedSlip, listed bool) (spec.Postmark, error) {
+func (m *mirror) askSponsors(
+	ctx context.Context, all []*source, slip spec.SignedSlip, listed bool,
+) (spec.Postmark, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer time.AfterFunc(slips.Patience, func() { cancel(nil) }).Stop()
@@ -92,7 +105,8 @@ func (m *mirror) askSponsors(ctx context.Context, all []*source, slip spec.Signe
 			}
 			defer places.Release(1)
 			postmark, err := s.Postmark(asked, m.Chain, slip)
-			if refusal, ok := errors.AsType[*upstream.Refusal](err); ok && refusal.Status == http.StatusConflict && s == all[0].Server {
+			refusal, refused := errors.AsType[*upstream.Refusal](err)
+			if refused && refusal.Status == http.StatusConflict && s == all[0].Server {
 				cancel(slips.ErrUsed) // only the operator's own member is believed
 			} else if asked.Err() == nil {
 				note(func() { askings[s].ended, askings[s].err = time.Now(), err })

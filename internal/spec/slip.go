@@ -38,7 +38,8 @@ func (s Slip) End() uint64 { return s.First + uint64(s.Count) }
 
 // Bytes returns the slip's encoding, which is its fields in order.
 func (s Slip) Bytes() []byte {
-	return slices.Concat(s.Organiser[:], u64(s.Round), u64(s.First), binary.BigEndian.AppendUint32(nil, s.Count), s.Root[:])
+	count := binary.BigEndian.AppendUint32(nil, s.Count)
+	return slices.Concat(s.Organiser[:], u64(s.Round), u64(s.First), count, s.Root[:])
 }
 
 // Hash returns what the organiser signs.
