@@ -13,11 +13,11 @@ import (
 // postmarkPatience is how long a server has for a postmark before others are asked too. It must hear from a quorum.
 const postmarkPatience = 700 * time.Millisecond
 
-// Postmark returns the verified postmark of a slip that [beacon.Slip.Sign] has signed. Members give one while the slip's
+// Postmark returns the verified postmark of a slip that [beacon.Slip.Sign] has signed. Members give one while its
 // round is due in more than a period and at most six, or 12 s if that is longer. It mostly takes under a second.
 //
 // No server's refusal is believed, so Postmark fails only once all have been asked, or ctx ends. It is safe to call it
-// again with the same slip. Members may have signed a slip that failed, so never use its round or its numbers for another.
+// again with the same slip. Members may have signed a slip that failed, so never reuse its round or numbers.
 func (c *Client) Postmark(ctx context.Context, signed []byte) ([]byte, error) {
 	s, err := spec.ParseSignedSlip(signed)
 	if err == nil {

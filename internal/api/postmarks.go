@@ -20,7 +20,8 @@ var slipProblems = map[error]*httpd.Problem{
 	slips.ErrNoQuorum: httpd.Later(http.StatusServiceUnavailable, slips.ErrNoQuorum.Error()),
 }
 
-// postSlip is [offPeak], but a full sponsor says so at once. Its mirror must try another, and the desk keeps that refusal rare.
+// postSlip is as under [offPeak], but a full sponsor says so at once, since
+// its mirror must try another. The desk keeps that refusal rare.
 func (s *server) postSlip(req *request) error {
 	s.sitOutPeak(req, 0)
 	err := s.answerSlip(req)
@@ -33,7 +34,7 @@ func (s *server) postSlip(req *request) error {
 func (s *server) answerSlip(req *request) error {
 	slip, err := spec.ParseSignedSlip(req.query.slip)
 	if !req.conn.IsPost() || len(req.query.slip) != spec.SignedSlipSize {
-		return badRequest("send a POST whose parameter slip is one signed slip of %d bytes, in hexadecimal", spec.SignedSlipSize)
+		return badRequest("POST with the parameter slip: a signed one of %d bytes, in hexadecimal", spec.SignedSlipSize)
 	} else if err != nil {
 		return badRequest("%v", err)
 	} else if s.Postmark == nil {

@@ -128,7 +128,8 @@ func (s *Service) answer(peer int, m wire.Message) error {
 		}
 		member := func(seat *roster.Seat) (int, bool) { return seat.Member(peer) }
 		if _, signature, err := s.sign(member, want.Listed, slip); err == nil {
-			reply.Signatures = append(reply.Signatures, wire.SlipSignature{Slip: slip.Hash(s.Chain.Hash()), Signature: signature})
+			signed := wire.SlipSignature{Slip: slip.Hash(s.Chain.Hash()), Signature: signature}
+			reply.Signatures = append(reply.Signatures, signed)
 		}
 	}
 	if len(reply.Signatures) > 0 {
@@ -142,14 +143,16 @@ func (s *Service) sign(
 	sponsorIn func(*roster.Seat) (int, bool), listed bool, slip spec.SignedSlip,
 ) (seat *roster.Seat, signature Signature, err error) {
 	at := s.Standing() // first, since it says up to which round the committee is sure
-	if seat = s.Roster.SeatIn(s.Chain.CommitteeOfRound(slip.Round)); seat == nil {
+	seat = s.Roster.SeatIn(s.Chain.CommitteeOfRound(slip.Round))
+	if seat == nil {
 		return nil, signature, slips.ErrUnready
 	}
 	sponsor, ok := sponsorIn(seat)
 	if !ok {
 		return nil, signature, slips.ErrUnready
 	}
-	if signature, err = s.book.Sign(seat, at, sponsor, listed, slip); err == nil {
+	signature, err = s.book.Sign(seat, at, sponsor, listed, slip)
+	if err == nil {
 		s.Signed.Add(1)
 	}
 	return seat, signature, err
