@@ -59,3 +59,6 @@ An office that was down for a week still knows them.
 Its timing happened to leave no slip unsold. The tests on a simulated clock stop an office between the two writes.
 
 A take-over from an old copy gives second tickets for the orders that the copy lacks, and so does a clone of a running machine. Each ticket still has one result.
+
+Twelve of the older fault runs, for registered tickets, were made twice at a load of about 70. The first time eleven failed, each waiting 90 s for sales or a refusal that never came, and no log was kept.
+The second time all passed, and the members' logs showed their chain of 400 ms blocks 7 s behind. An office stops selling at 15 s, so that is the likely cause. It is not proved.

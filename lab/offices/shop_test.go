@@ -161,6 +161,15 @@ func (s *shop) judge(ctx context.Context, code draw.Code) error {
 func (s *shop) play(strike func(*shop)) {
 	ctx, stop := context.WithCancel(s.Context())
 	defer stop()
+	s.Cleanup(func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for refusal := range s.refusals {
+			if s.Failed() {
+				s.Log("a buyer was told", refusal)
+			}
+		}
+	})
 	var buyers sync.WaitGroup
 	for range 3 {
 		buyers.Go(func() { s.buy(ctx) })
