@@ -74,7 +74,26 @@ A product in variable time would bring it to about 0.22 (c), so we are at 2.5 ti
 
 ## Results
 
-RESULTS
+These are at 120 members and 10 mirrors on one machine of 32 AMD EPYC cores, with five regions imitated between the members (m).
+120 real offices sold 1,000 tickets a second for 24 s, from a cold start. A buyer's own client accepted each ticket and verified its result. Each row is one run.
+
+    tallylab bench --members 120 --uplink none --regions --lookahead 166s --warmup 16s --mirrors 10 --rounds 12 FLAGS
+
+| flags | order to result: p50, p99, max, s | to the ticket, p99, s | slips missed | lag at clients: p50, p99, ms | a member's CPU a round, ms | cores busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | | | | 49.6, 53.4 | 39 | 9% |
+| `--tickets 1000` | 8.05, 9.03, 9.06 | 2.66 | 0 of 1,540 | 47.4, 55.2 | 166 | 37% |
+| and `--attack wrong-postmarks` | 8.05, 9.04, 9.07 | 2.94 | 0 of 1,544 | 53.5, 66.2 | 195 | 42% |
+| and `--slip-flood 400` | 8.03, 9.03, 9.07 | 3.32 | 0 of 1,536 | 47.3, 56.9 | 410 | 85% |
+
+- The lag's p99 rose by 3% with tickets and by 7% with the flood, but 12 rounds are too few to tell that from noise. The colluders also send no shares, and that row has no run without tickets beside it.
+- The 39 colluders sign wrongly, and keep mirrors waiting as sponsors. 39 dead were not run at this size.
+- Only the second row had a block agreed in its window, which its CPU includes. So long runs must still show what votes do to slips, which is the likely cause of the spike's 19.5 s (a).
+- A member used about 126 ms more a round, where the arithmetic needs 70. The rest is messages, their imitated distance, and that block.
+- The stranger got 643 postmarks for 6,815 slips. With nearly four members to a core, signers probably reached its slips after their sponsors had given up (a).
+  Work is timed by the wall, so such a flood could in time use up an honest sponsor's account. Since these runs, unlisted slips are dropped before that.
+
+The simulation found nothing in the rules, and finds each of three planted flaws within nine schedules. The model catches seven weakened rules, and confirms both stated limits at 4 to 6 members.
 
 ## What is left
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/keys"
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/slips"
@@ -245,6 +246,23 @@ func TestSigningWaitsWhileARoundIsDueAndListedSlipsThenPassAFlood(t *testing.T) 
 		})
 		if len(net.sent) != 21 || place > 1 || net.at[0].Sub(n.Due(1)) < 250*time.Millisecond {
 			t.Errorf("%d answers began %v after the due time, with the listed one at %d", len(net.sent), net.at[0].Sub(n.Due(1)), place)
+		}
+	})
+}
+
+func TestStrangersCannotSpendASponsorsWholeAccount(t *testing.T) {
+	n, payer := seven(), new(account.Account)
+	synctest.Test(t, func(t *testing.T) {
+		payer.SetLimits(account.Sizes{Members: 120, Speed: 1e6, Period: n.Period(), Fast: 1 << 16}.OfLink(1, true))
+		for range 5 {
+			payer.ChargeWork(account.Rest, 250*time.Millisecond)
+		}
+		s := newService(n, new(post))
+		for _, listed := range []bool{false, true} {
+			s.Deliver(account.With(t.Context(), payer), 1, &wire.WantSignatures{Listed: listed}, 0)
+		}
+		if len(s.unlisted.notices) != 0 || len(s.listed.notices) != 1 {
+			t.Errorf("an overdrawn sponsor has %d unlisted messages waiting, and %d listed", len(s.unlisted.notices), len(s.listed.notices))
 		}
 	})
 }

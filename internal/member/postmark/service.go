@@ -75,9 +75,15 @@ func New(cfg Config) *Service {
 
 // Deliver queues a peer's message, or drops it if that peer is over budget.
 func (s *Service) Deliver(ctx context.Context, from int, m wire.Message, size int) {
-	if want, ok := m.(*wire.WantSignatures); !ok {
+	want, ok := m.(*wire.WantSignatures)
+	if !ok {
 		s.answers.Offer(ctx, from, m, size)
-	} else if len(want.Slips) <= perMessage*spec.SignedSlipSize {
+		return
+	}
+	// Strangers spend an honest sponsor's account, so they must leave its overdraft to the listed.
+	payer := account.From(ctx)
+	affordable := want.Listed || payer == nil || payer.UntilEarned(account.Rest) == 0
+	if affordable && len(want.Slips) <= perMessage*spec.SignedSlipSize {
 		s.lineOf(want.Listed).asks.Offer(ctx, from, m, size)
 	}
 }
