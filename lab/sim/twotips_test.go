@@ -78,7 +78,7 @@ func playAmongFour(t *testing.T, script func(*simulation)) {
 		s := &simulation{
 			plan: p, random: rand.New(rand.NewPCG(p.seed, 1)), dir: dir, lineage: p.AtGenesis(), began: time.Now(),
 			network: newNetwork(), ledger: newLedger(), organisers: newOrganisers(p.seed),
-			result: Result{Counts: map[string]int{}}, trace: fnv.New64a(),
+			result: Result{Counts: map[string]int{}}, trace: fnv.New64a(), offices: newOffices(p.seed),
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
