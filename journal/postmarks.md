@@ -68,7 +68,7 @@ A product in variable time would bring it to about 0.22 (c), so we are at 2.5 ti
 ## Wrong guesses
 
 - **Two queues at the signer seemed enough for listed slips.** The first run of `bad-postmarks` lost 23 of 64, with 7 members on two full cores. A sponsor signed its own slips under a lock, so each listed one waited behind the whole flood.
-  It also summed all that was ready before it read more answers. With both mended it lost none, though on a quieter machine, so the gain of each is not known.
+  It also summed all that was ready before it read more answers. With both mended it lost none on full cores, and the slowest took 1.67 s. The two were not timed singly.
 - **Liars were left out as their signatures came.** One that was already in another slip's sum was then searched for again. A test that counts searches found it.
 - **The desk seemed to bound a flood upstream.** But 480 slips at once would take all 256 connections of a member's reserved port, where its mirror waits for rounds. A mirror now has 48 of each kind at an upstream.
 
