@@ -201,6 +201,8 @@ func (v *vectors) addReceipts() {
 	add("from a spreadsheet", "German Excel", Rules{Method: Winners, Count: 2}, 0)
 	add("with a source", "imported", Rules{Method: Winners, Count: 1}, 0)
 	add("with a reading", "imported as stated", Rules{Method: Winners, Count: 1}, 0)
+	add("bonus balls", "", Rules{Method: Drums, Drums: []Drum{{6, Range{1, 49, true}}, {1, Range{0, 9, false}}},
+		Lotto: Lotto{Bonus: 2, System: 12, Stakes: true, Lines: true, Prizes: []string{"6+1", "5+0+B"}}}, 0)
 
 	sorted := v.receipt("weighted winners")
 	var tree map[string]any
@@ -300,6 +302,22 @@ func (v *vectors) addBadPlans() {
 		must(0, json.Unmarshal([]byte(v.receipt(base).Receipt), &doc))
 		v.BadPlans = append(v.BadPlans, planVector{name, class, strings.Replace(string(must(json.Marshal(doc.Plan))), old, changed, 1)})
 	}
+	for _, bad := range [][4]string{
+		{"four bonus balls", "invalid", `"bonus":2`, `"bonus":4`}, {"no room for the bonus balls", "invalid", `"max":49`, `"max":7`},
+		{"2^64 - 1 bonus balls", "invalid", `"bonus":2`, `"bonus":18446744073709551615`},
+		{"a bonus of 0 written out", "malformed", `"bonus":2`, `"bonus":0`},
+		{"a bonus ball with replacement", "invalid", `"distinct":true`, `"distinct":false`},
+		{"a system as small as a bet", "invalid", `"system":12`, `"system":6`}, {"a system of 25", "invalid", `"system":12`, `"system":25`},
+		{"a system for ten numbers", "invalid", `"count":6`, `"count":10`},
+		{"a prize for a bonus ball beside all six", "invalid", `5+0+B`, `6+0+B`}, {"a prize twice", "invalid", `5+0+B`, `6+1`},
+		{"a prize that lacks a drum", "invalid", `5+0+B`, `5+B`}, {"a prize with a leading zero", "invalid", `5+0+B`, `05+0`},
+		{"a prize for a bonus ball that is not drawn", "invalid", `"bonus":2,`, ``},
+		{"stakes written as false", "malformed", `"stakes":true`, `"stakes":false`},
+	} {
+		add(bad[0], bad[1], "bonus balls", bad[2], bad[3])
+	}
+	add("an empty lotto", "malformed", "drums", `"drums":[`, `"lotto":{},"drums":[`)
+	add("a raffle with stakes", "invalid", "winners", `"count":3`, `"count":3,"lotto":{"stakes":true}`)
 	add("version 2", "invalid", "winners", `"version":1`, `"version":2`)
 	add("an escape in the title", "invalid", "winners", "Spring", `\u001b[2J`)
 	add("a lone surrogate in the title", "invalid", "winners", "Spring", `\ud800`)

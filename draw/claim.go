@@ -25,7 +25,7 @@ var (
 type Claim struct {
 	Plan      beacon.Hash // the plan's hash, by which a [Proof] or a [HiddenList] is checked
 	Organiser beacon.Hash
-	Rules     Rules  // with no title, since the chain holds no text
+	Rules     Rules  // with no title and no prizes, since the chain holds no text
 	Count     uint64 // of the entrants or bets, or 0 if the plan binds no list
 	Weight    uint64
 }
@@ -68,7 +68,10 @@ func ParseClaim(chain beacon.Hash, data []byte) (*Claim, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: its claim is senseless: %v", ErrVoid, err)
 	}
-	return &Claim{beacon.Hash(c.Hash(spec.Hash(chain))), c.Organiser, p.Rules, uint64(c.Count), c.Weight}, nil
+	claim := &Claim{Plan: beacon.Hash(c.Hash(spec.Hash(chain))), Organiser: c.Organiser, Rules: p.Rules,
+		Count: uint64(c.Count), Weight: c.Weight}
+	claim.readTraits(c.Label)
+	return claim, nil
 }
 
 // claim returns the claim of a registered plan that has been checked.
@@ -76,8 +79,7 @@ func (p *Plan) claim() *registry.Claim {
 	r := p.Registration
 	minute, _ := r.minute()
 	numbers, _ := p.numbers()
-	c := &registry.Claim{Organiser: r.Organiser, Minute: minute, Wait: uint32(r.Wait), Numbers: numbers,
-		Label: curve.Hash("draw-label", r.Salt[:], str(r.Name), str(p.Title))}
+	c := &registry.Claim{Organiser: r.Organiser, Minute: minute, Wait: uint32(r.Wait), Numbers: numbers, Label: p.label()}
 	if e := p.Entrants; e != nil {
 		c.Root, c.Count, c.Weight = e.Root, uint32(e.Count), e.Weight
 		c.Layout = curve.Hash("draw-layout", str(string(e.Format)), e.options())
@@ -121,9 +123,12 @@ func (r Rules) numbers() (numbers [registry.NumbersSize]byte, _ error) {
 }
 
 // drums returns the drums of a draw that gives numbers. A draw of integers has one.
+// The first one's count includes its bonus balls.
 func (r Rules) drums() []Drum {
 	if r.Range != nil {
 		return []Drum{{r.Count, *r.Range}}
+	} else if r.Lotto.Bonus > 0 && len(r.Drums) > 0 {
+		return append([]Drum{{r.Drums[0].Count + r.Lotto.Bonus, r.Drums[0].Range}}, r.Drums[1:]...)
 	}
 	return r.Drums
 }

@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"io"
 	"math/bits"
+	"sync"
 )
 
 // Limits of a list.
@@ -51,7 +52,11 @@ func (e *LineError) Unwrap() error { return e.Err }
 var ErrHeader = errors.New("it is the header of a table, and as text it would enter the draw and weights would be lost")
 
 // ReadList reads entrants. A fault in the file is a [*LineError].
-func ReadList(r io.Reader, layout Layout) (*List, error) {
+func ReadList(r io.Reader, layout Layout) (*List, error) { return ReadListWhile(r, layout, nil) }
+
+// ReadListWhile is [ReadList], and lets the caller examine the entrants while they are being hashed. Until it has
+// returned, the list has no summary. The examination may be nil.
+func ReadListWhile(r io.Reader, layout Layout, examine func(*List)) (*List, error) {
 	if err := layout.check(); err != nil {
 		return nil, err
 	}
@@ -78,10 +83,14 @@ func ReadList(r io.Reader, layout Layout) (*List, error) {
 	if b.Len() == 0 {
 		return nil, &LineError{1, errors.New("the list has no entrants")}
 	}
-	repeat := make(chan error)
-	go func() { repeat <- b.findRepeat() }()
+	var err error
+	var beside sync.WaitGroup
+	beside.Go(func() { err = b.findRepeat() })
+	if examine != nil {
+		beside.Go(func() { examine(b.List) })
+	}
 	b.summary.Root = b.tree.build(b.List, b.columns.others.Sum(nil))
-	err := <-repeat
+	beside.Wait()
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,8 @@ import (
 type Outcome struct {
 	// Numbers has each drum's integers. A draw of integers has one drum.
 	Numbers [][]int64 `json:"numbers,omitempty"`
+	// Bonus has the first drum's bonus balls.
+	Bonus []int64 `json:"bonus,omitempty"`
 	// Positions are places in the list, from 0, in the order drawn: winners and then alternates, a
 	// sample without its extensions, a shuffle, or a bracket's unseeded entrants in order of rank.
 	Positions []uint64 `json:"positions,omitempty"`
@@ -35,6 +37,7 @@ func (c *Claim) Outcome(randomness beacon.Hash, most int) (o Outcome) {
 				o.Numbers = append(o.Numbers, below.integers(count, drum.Range))
 			}
 		}
+		o.Numbers, o.Bonus = r.withoutBonus(o.Numbers)
 	case c.Weight != c.Count:
 	case r.Method == Winners:
 		o.Positions = below.pickInOrder(take(min(r.Count+r.Alternates, c.Count)), c.Count)

@@ -22,7 +22,7 @@ const (
 	Shuffle  Method = "shuffle"  // none
 	Bracket  Method = "bracket"  // perhaps Seeds
 	Integers Method = "integers" // Count and Range
-	Drums    Method = "drums"    // Drums
+	Drums    Method = "drums"    // Drums, and perhaps a Lotto
 )
 
 // drawsEntrants is false for the methods that give numbers. Their list, if they have one, is of bets.
@@ -45,6 +45,7 @@ type Rules struct {
 	Seeds      uint64 `json:"seeds,omitempty"` // the first so many on the list keep their rank
 	Range      *Range `json:"range,omitempty"`
 	Drums      []Drum `json:"drums,omitempty"`
+	Lotto      Lotto  `json:"lotto,omitzero"`
 
 	// Replacement lets a sample have an entrant more than once.
 	Replacement bool `json:"replacement,omitempty"`
@@ -203,7 +204,7 @@ func (p *Plan) options() (b []byte) {
 	for _, drum := range p.Drums {
 		b = slices.Concat(b, str("drum"), u64(drum.Count), drum.bytes())
 	}
-	return b
+	return append(b, p.Lotto.options()...)
 }
 
 func (r Range) bytes() []byte {

@@ -79,6 +79,7 @@ func (p *Plan) checkFields() error {
 		{"a range", p.Range != nil, m == Integers, m == Integers},
 		{"replacement", p.Replacement, false, m == Sample},
 		{"drums", len(p.Drums) > 0, m == Drums, m == Drums},
+		{"bonus balls, system bets, stakes, lines or prizes", !p.Lotto.IsZero(), false, m == Drums},
 		{"entrants", p.Entrants != nil, m.drawsEntrants(), m.drawsEntrants() || p.Registration != nil},
 	} {
 		if field.has && !field.allowed {
@@ -162,10 +163,10 @@ func (p *Plan) checkDrums() error {
 		}
 		total += drum.Count
 	}
-	if total > maxIntegers {
+	if total+min(p.Lotto.Bonus, maxBonus) > maxIntegers {
 		return fmt.Errorf("one draw gives at most %d integers", maxIntegers)
 	}
-	return nil
+	return p.checkLotto()
 }
 
 func (r Range) check(count uint64) error {

@@ -1,6 +1,8 @@
 package draw
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -70,6 +72,24 @@ func VerifyProof(data []byte, trust Trust) (*Proof, error) {
 		return nil, invalid("proof", errors.New("the plan's list does not have this entrant"))
 	}
 	return p, nil
+}
+
+// VerifyProofs is [VerifyProof] for a file of one or more, such as those of a ticket with several bets.
+func VerifyProofs(data []byte, trust Trust) (proofs []*Proof, _ error) {
+	in, seen := json.NewDecoder(bytes.NewReader(data)), map[uint64]bool{}
+	for start := int64(0); proofs == nil || len(bytes.TrimSpace(data[start:])) > 0; start = in.InputOffset() {
+		var document json.RawMessage
+		if err := in.Decode(&document); err != nil {
+			return nil, malformed("proof", err)
+		}
+		p, err := VerifyProof(document, trust)
+		if err != nil {
+			return nil, err
+		} else if !seen[p.Position] { // or a bet would win twice
+			proofs, seen[p.Position] = append(proofs, p), true
+		}
+	}
+	return proofs, nil
 }
 
 // mostTickets leaves one ticket for each other entrant. A look-up draws with equal chances if the weight is

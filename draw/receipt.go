@@ -282,7 +282,7 @@ func (r Result) compare(drawn Result) error {
 		differ("winners", r.Winners, drawn.Winners), differ("alternates", r.Alternates, drawn.Alternates),
 		differ("sample", r.Sample, drawn.Sample), differ("order", r.Order, drawn.Order),
 		differ("bracket", r.Bracket, drawn.Bracket), differ("integers", r.Integers, drawn.Integers),
-		differ("drums", spelled(r.Drums), spelled(drawn.Drums)),
+		differ("drums", spelled(r.Drums), spelled(drawn.Drums)), differ("bonus balls", r.Bonus, drawn.Bonus),
 	)
 }
 

@@ -42,6 +42,9 @@ type registryFixture struct {
 
 var sixOf49 = Rules{Title: "Lotto", Method: Drums, Drums: []Drum{{6, Range{1, 49, true}}}}
 
+var bonusGame = Rules{Method: Drums, Drums: sixOf49.Drums,
+	Lotto: Lotto{Bonus: 1, System: 12, Stakes: true, Lines: true, Prizes: []string{"6", "5+B", "5", "4", "3"}}}
+
 var theRegistry = sync.OnceValue(func() *registryFixture {
 	net := chaintest.New(1, 4, spec.Params{StartMS: 1_800_000_000_000, RoundsPerEpoch: 2, EpochsPerBlock: 2,
 		LookaheadMS: 60000, TimeoutMS: 1500, BlocksPerTerm: 4})
@@ -181,6 +184,12 @@ func (f *registryFixture) addPlans() {
 	tiny := Drum{1, Range{0, 9, false}}
 	full := string(add("drums that fill the claim", Rules{Method: Drums,
 		Drums: append(slices.Repeat([]Drum{tiny}, 8), Drum{1, Range{1, 69, true}}, Drum{1, Range{1, 70, true}})}, nil).JSON())
+	add("a lotto with a bonus ball", bonusGame, textList(lottoBets))
+	add("nine numbers and three bonus balls", Rules{Method: Drums, Drums: []Drum{{9, Range{1, 49, true}}, tiny}, Lotto: Lotto{Bonus: 3}}, nil)
+	unfit := f.plan("", sixOf49, 0, nil).claim()
+	copy(unfit.Label[:], traitsMark+"\x00\x00\x00\x05") // a system of one number
+	drawn := must(ParseClaim(f.Chain, unfit.Bytes())).Outcome(beacon.Hash{1}, 20)
+	f.Claims = append(f.Claims, claimVector{"traits that do not fit", unfit.Bytes(), false, beacon.Hash{1}, 20, &drawn})
 
 	bad := func(name, class, plan, old, new string) {
 		if !strings.Contains(plan, old) {

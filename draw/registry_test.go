@@ -125,7 +125,7 @@ func TestIDsAndPlansOfTheVectors(t *testing.T) {
 	for _, v := range f.Plans {
 		p := must(ParsePlan([]byte(v.Plan)))
 		claim := must(ParseClaim(f.Chain, v.Claim))
-		claim.Rules.Title = p.Title
+		claim.Rules.Title, claim.Rules.Lotto.Prizes = p.Title, p.Lotto.Prizes
 		if p.Hash() != v.PlanHash || claim.Plan != v.PlanHash || !reflect.DeepEqual(claim.Rules, p.Rules) {
 			t.Errorf("%s: the claim says %+v", v.Name, claim)
 		}

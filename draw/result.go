@@ -16,6 +16,7 @@ type Result struct {
 	Bracket    []Match   `json:"bracket,omitempty"` // the first round, from top to bottom
 	Integers   []int64   `json:"integers,omitempty"`
 	Drums      [][]int64 `json:"drums,omitempty"` // each drum's integers, in the order drawn
+	Bonus      []int64   `json:"bonus,omitempty"` // the first drum's bonus balls
 }
 
 var errNullDrum = errors.New("a drum's result is a list of integers, and never null")
@@ -66,9 +67,10 @@ func (p *Plan) result(below chooser, l *List, extra uint64) (r Result) {
 	case Integers:
 		r.Integers = below.integers(p.Count, *p.Range)
 	case Drums:
-		for _, drum := range p.Drums {
+		for _, drum := range p.drums() {
 			r.Drums = append(r.Drums, below.integers(drum.Count, drum.Range))
 		}
+		r.Drums, r.Bonus = p.withoutBonus(r.Drums)
 	}
 	return r
 }

@@ -74,7 +74,12 @@ func (t *tree) appendLeaves(leaves []beacon.Hash, l *List, p int) []beacon.Hash 
 }
 
 func (t *tree) path(l *List, position int) []beacon.Hash {
-	_, low := fold(t.appendLeaves(nil, l, position/pageSize), position%pageSize)
+	return t.pathFrom(t.appendLeaves(nil, l, position/pageSize), position)
+}
+
+// pathFrom overwrites the leaves of the position's page.
+func (t *tree) pathFrom(leaves []beacon.Hash, position int) []beacon.Hash {
+	_, low := fold(leaves, position%pageSize)
 	_, high := fold(slices.Clone(t.pages), position/pageSize)
 	return append(append([]beacon.Hash{}, low...), high...)
 }

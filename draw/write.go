@@ -30,6 +30,7 @@ func (r *Receipt) WriteTo(w io.Writer) (int64, error) {
 	writeArray(out, "", "drums", r.Result.Drums, func(b []byte, numbers []int64) []byte {
 		return append(appendIntegers(append(b, '['), numbers, ", "), ']')
 	})
+	writeArray(out, ",", "bonus", r.Result.Bonus, appendInteger)
 	fmt.Fprintf(out, "\n  },\n  \"round\": %s,\n  \"info\": %s",
 		bytes.TrimSpace(r.Round.JSON()), bytes.TrimSpace(r.Chain.Info()))
 	if lineage := lineageOf(r.Chain, r.Round, r.Stamp); len(lineage) > 0 {
@@ -77,6 +78,7 @@ func (r Result) WriteText(w io.Writer) error {
 	writeLines(out, "place", r.Order, name)
 	writeLines(out, "integer", r.Integers, appendInteger)
 	writeLines(out, "drum", r.Drums, func(b []byte, numbers []int64) []byte { return appendIntegers(b, numbers, " ") })
+	writeLines(out, "bonus", r.Bonus, appendInteger)
 	writeLines(out, "match", r.Bracket, func(b []byte, m Match) []byte {
 		b = name(b, m[0])
 		if m[1] == "" {

@@ -177,7 +177,7 @@ func describeMethod(r draw.Rules) string {
 	case draw.Bracket:
 		return fmt.Sprintf("a bracket, seeds: %d", r.Seeds)
 	case draw.Drums:
-		return describeDrums(r.Drums)
+		return describeDrums(r.Drums) + describeLotto(r.Lotto)
 	}
 	text := fmt.Sprintf("integers: %d, from %d to %d", r.Count, r.Range.Min, r.Range.Max)
 	if r.Range.Distinct {
@@ -207,6 +207,20 @@ func describeDrums(drums []draw.Drum) string {
 		texts = append(texts, text)
 	}
 	return "drums: " + strings.Join(texts, "; ")
+}
+
+func describeLotto(l draw.Lotto) (text string) {
+	add := func(has bool, words ...any) {
+		if has {
+			text += "; " + fmt.Sprint(words...)
+		}
+	}
+	add(l.Bonus > 0, "bonus balls: ", l.Bonus)
+	add(l.System > 0, "system bets of up to ", l.System, " numbers")
+	add(l.Stakes, "stakes")
+	add(l.Lines, "tickets of several lines")
+	add(len(l.Prizes) > 0, "prizes: ", strings.Join(l.Prizes, ", "))
+	return text
 }
 
 // describeList says how a list was read, and where a list may not mean what its reader takes it to.

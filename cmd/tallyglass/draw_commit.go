@@ -109,6 +109,7 @@ func (f *commitFlags) addFlags(cmd *cobra.Command) {
 	flags.BoolVar(&f.span.Distinct, "distinct", false, "  all different")
 	flags.StringArrayVar(&f.drums, "drum", nil,
 		"draw `NUMBERS` such as \"5 of 69\" or \"3 of 0..9 with replacement\"; repeat it for each drum")
+	addLottoFlags(flags, &f.rules.Lotto)
 	flags.StringVar(&f.closes, "closes", "",
 		"the `TIME` at which entries close, such as \"2030-01-31 19:00 Europe/Berlin\" (default: as soon as possible)")
 	flags.StringVar(&f.in, "in", "", "draw no sooner than this `DELAY` after closing, such as 10m, 48h or 7d")

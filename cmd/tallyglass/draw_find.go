@@ -149,7 +149,7 @@ func printOutcome(w io.Writer, rules draw.Rules, o draw.Outcome) error {
 	case draw.Integers:
 		r.Integers = o.Numbers[0]
 	case draw.Drums:
-		r.Drums = o.Numbers
+		r.Drums, r.Bonus = o.Numbers, o.Bonus
 	case draw.Bracket:
 		for i, entry := range entries {
 			fmt.Fprintf(w, "rank\t%d\t%s\n", int(rules.Seeds)+i+1, entry)

@@ -61,6 +61,7 @@ once it is unpacked.`,
 	flags.BoolVar(&f.bracket, "bracket", false, "it is for a bracket")
 	flags.Uint64Var(&f.game.Seeds, "seeds", 0, "  with `N` seeds")
 	flags.StringArrayVar(&f.drums, "drum", nil, "it is of bets on `NUMBERS` such as \"6 of 49\"; repeat it for each drum")
+	addLottoFlags(flags, &f.game.Lotto)
 	flags.StringVar(&f.out, "out", "", "write the plain list to this `FILE`, which is never overwritten")
 	flags.BoolVar(&f.asJSON, "json", false, "print the entrants, the rows left out and the doubts as JSON")
 	flags.BoolVar(&f.eachTicket, "each-ticket", false, `give each ticket or ballot a row of its own, such as "North #17"`)
@@ -79,6 +80,9 @@ func (f *importFlags) run(ctx context.Context, stdout, stderr io.Writer) error {
 			return err
 		}
 		f.game.Method, f.game.Drums = draw.Drums, append(f.game.Drums, drum)
+	}
+	if err := checkGame(f.game); err != nil {
+		return err
 	}
 	file, err := f.list.open()
 	if err != nil {

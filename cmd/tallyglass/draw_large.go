@@ -26,7 +26,14 @@ func (f *listFlags) readLarge(file io.Reader, game draw.Rules, stderr io.Writer)
 	if left.Tickets != importer.None && left.Tickets != importer.InName {
 		layout.WeightColumn = left.Tickets
 	}
-	list, err := readList(file, f.path, layout)
+	var list *draw.List
+	var doubts []importer.Doubt
+	if drawsNumbers(game.Method) {
+		list, doubts, err = importer.ReadBets(file, layout, answers, game)
+		err = inFile(f.path, err)
+	} else {
+		list, err = readList(file, f.path, layout)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -47,10 +54,8 @@ func (f *listFlags) readLarge(file io.Reader, game draw.Rules, stderr io.Writer)
 	}
 	if flags := flagsFor(left); flags != "" {
 		return nil, fmt.Errorf("%s is too large to import, which %s needs; change the file itself", f.path, flags)
-	} else if !drawsNumbers(game.Method) {
-		return list, nil
 	}
-	return list, refuseBets(stderr, f.path, importer.CheckBets(list, answers, game))
+	return list, refuseBets(stderr, f.path, doubts)
 }
 
 func refuseBets(stderr io.Writer, path string, doubts []importer.Doubt) error {

@@ -9,6 +9,8 @@ import (
 	"strings"
 	_ "time/tzdata" // for --at, on a machine that has no zone files
 
+	"github.com/spf13/pflag"
+
 	"tallyglass.example/tallyglass/draw"
 )
 
@@ -63,7 +65,25 @@ func (f *commitFlags) chooseMethod() error {
 	case numbers && layout >= 0 && !f.given("bets"):
 		return fmt.Errorf("--%s goes only with --entrants", answerFlags[layout])
 	}
-	return nil
+	return checkGame(f.rules)
+}
+
+func addLottoFlags(flags *pflag.FlagSet, l *draw.Lotto) {
+	flags.Uint64Var(&l.Bonus, "bonus", 0, "  and then `N` bonus balls from the first drum")
+	flags.Uint64Var(&l.System, "system", 0, "  in which a system bet may mark up to `N` numbers")
+	flags.BoolVar(&l.Stakes, "stakes", false, "  and each bet ends in its stake, such as x2")
+	flags.BoolVar(&l.Lines, "lines", false, "  and a ticket may have several lines")
+	flags.StringSliceVar(&l.Prizes, "prizes", nil, "  and these `CLASSES` win, best first, such as 6,5+B,5,4,3")
+}
+
+// checkGame comes before any bet is read by a lotto's rules.
+func checkGame(rules draw.Rules) error {
+	if rules.Lotto.IsZero() {
+		return nil
+	} else if rules.Method != draw.Drums {
+		return errors.New("--bonus, --system, --stakes, --lines and --prizes go only with --drum")
+	}
+	return rules.CheckGame()
 }
 
 const withReplacement = " with replacement"

@@ -15,6 +15,7 @@ import (
 type proveFlags struct {
 	list         listFlags
 	name, ticket string
+	index        string
 	all          bool
 }
 
@@ -35,7 +36,9 @@ one on each line and in the list's order, and each line is a whole file for its 
 	cmd.Flags().StringVar(&f.name, "name", "", "the entrant's `NAME`, or the whole line of a bet")
 	cmd.Flags().StringVar(&f.ticket, "ticket", "", "or a bet's `TICKET`, which is the first word of its line")
 	cmd.Flags().BoolVar(&f.all, "all", false, "or everybody on the list")
+	addIndexFlag(cmd, &f.index)
 	addAlwaysJSONFlag(cmd)
+	cmd.MarkFlagsMutuallyExclusive("entrants", "bets", "index")
 	cmd.MarkFlagsMutuallyExclusive("name", "ticket", "all")
 	return cmd
 }
@@ -43,11 +46,21 @@ one on each line and in the list's order, and each line is a whole file for its 
 func (f *proveFlags) run(path string, stdout, stderr io.Writer) error {
 	if f.name == "" && f.ticket == "" && !f.all {
 		return errors.New("name the entrant with --name, exactly as on the list, or give --ticket or --all")
+	} else if f.index != "" && f.ticket == "" {
+		return errNoTicket
 	}
 	plan, list, err := readPlan(path, &f.list, stderr)
 	names := []string{f.name}
 	switch {
 	case err != nil:
+	case f.index != "":
+		proofs, err := proveFromIndex(f.index, plan, f.ticket)
+		for _, proof := range proofs {
+			if _, err := stdout.Write(proof.JSON()); err != nil {
+				return err
+			}
+		}
+		return err
 	case list == nil && plan.Entrants != nil:
 		err = errNoBets
 	case f.all:
@@ -73,6 +86,18 @@ func (f *proveFlags) run(path string, stdout, stderr io.Writer) error {
 	return nil
 }
 
+// betsOf returns the bets that have a ticket, and fails if there is none.
+func betsOf(plan *draw.Plan, list *draw.List, ticket string) ([]string, error) {
+	if !drawsNumbers(plan.Method) || list == nil {
+		return nil, errors.New("--ticket finds a bet, and this plan binds none")
+	}
+	bets := importer.FindTicket(list, ticket)
+	if bets == nil {
+		return nil, fmt.Errorf("the ticket %q is %w", ticket, draw.ErrNotListed)
+	}
+	return bets, nil
+}
+
 func drawCheckCommand() *cobra.Command {
 	var from servers
 	var id, published, name string
@@ -93,16 +118,25 @@ or the one that the organiser of an unregistered draw has published.`,
 			if err != nil {
 				return err
 			}
-			p, err := findEntry(data, trust, name)
+			proofs, err := findEntries(data, trust, name)
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
-			} else if wantsJSON(cmd) {
+			}
+			p := proofs[0]
+			if wantsJSON(cmd) {
 				value := planValues(&p.Plan)
 				value["listed"], value["name"], value["position"], value["weight"] = true, p.Name, p.Position, p.Weight
+				var others []object
+				for _, other := range proofs[1:] {
+					others = append(others, object{"name": other.Name, "position": other.Position, "weight": other.Weight})
+					value["others"] = others
+				}
 				return printResult(cmd, value, "")
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "listed    %q is number %d on the list, with %d of its %d tickets\n",
-				p.Name, p.Position+1, p.Weight, p.Plan.Entrants.Weight)
+			for _, p := range proofs {
+				fmt.Fprintf(cmd.OutOrStdout(), "listed    %q is number %d on the list, with %d of its %d tickets\n",
+					p.Name, p.Position+1, p.Weight, p.Plan.Entrants.Weight)
+			}
 			describePlan(cmd.OutOrStdout(), &p.Plan)
 			if id != "" {
 				fmt.Fprint(cmd.OutOrStdout(), "\n", readersRule)
@@ -143,10 +177,10 @@ func trustPlan(cmd *cobra.Command, from servers, id, published string) (draw.Tru
 	return trust, err
 }
 
-// findEntry checks a proof of entry or, given a name, a hidden list. From that, the proof has no salt or path.
-func findEntry(data []byte, trust draw.Trust, name string) (*draw.Proof, error) {
+// findEntries checks proofs of entry or, given a name, a hidden list. From that, the proof has no salt or path.
+func findEntries(data []byte, trust draw.Trust, name string) ([]*draw.Proof, error) {
 	if name == "" {
-		p, err := draw.VerifyProof(data, trust)
+		p, err := draw.VerifyProofs(data, trust)
 		if errors.Is(err, beacon.ErrMalformed) {
 			err = fmt.Errorf("%w; if it is a hidden list, give the --name to look up", err)
 		}
@@ -164,5 +198,5 @@ func findEntry(data []byte, trust draw.Trust, name string) (*draw.Proof, error) 
 		return nil, verdict(err)
 	}
 	weight := hidden.Entries[position].Weight
-	return &draw.Proof{Plan: hidden.Plan, Position: uint64(position), Name: name, Weight: weight}, nil
+	return []*draw.Proof{{Plan: hidden.Plan, Position: uint64(position), Name: name, Weight: weight}}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -192,6 +193,8 @@ func (f *commitFlags) register(
 	}
 	if err := f.send(ctx, c, organiser, plan, stderr); err != nil {
 		return err
+	} else if list != nil && drawsNumbers(plan.Method) {
+		writeIndex(strings.TrimSuffix(f.out, ".json")+".index", list, stderr)
 	}
 	return writeResult(stdout, f.given("json"), planValues(plan), fmt.Sprintln(plan.ID()))
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -18,10 +17,9 @@ import (
 
 type winnersFlags struct {
 	drawVerifyFlags
-	classes []string
-	least   int
-	ticket  string
-	asJSON  bool
+	wanted        importer.Wanted
+	index, proofs string
+	asJSON        bool
 }
 
 func drawWinnersCommand() *cobra.Command {
@@ -32,9 +30,13 @@ func drawWinnersCommand() *cobra.Command {
 		Long: `Winners checks a receipt and its bets as "verify" does, with the same exit status.
 It then counts the bets in each class, and lists those that win, best class first.
 
-A class is how many numbers are right: 5, or 5+1 with two drums, or 7/10 for seven
-of a keno's ten marked. In a drum with replacement, a number's place must be right too.
-A plan does not say which classes win, so name those of your rules with --class.
+A class is how many numbers are right: 5, or 5+B with a bonus ball too, or 5+1 with
+two drums, or 7/10 for seven of a keno's ten marked. In a drum with replacement, a
+number's place must be right too. 4+B wins the prize for 4, unless it has its own.
+If the plan has no --prizes, name the classes that win with --class.
+
+A system bet counts once for each of its combinations. With stakes, each count is
+followed by the sum that was staked on them.
 
 A bet that does not fit the game, but was kept on the file, is always listed as
 "unread". Judge it by your rules.`,
@@ -46,130 +48,103 @@ A bet that does not fit the game, but was kept on the file, is always listed as
 	flags := cmd.Flags()
 	flags.Lookup("entrants").Hidden, flags.Lookup("hidden").Hidden = true, true
 	flags.Lookup("bets").Usage = "the `FILE` of bets"
-	flags.StringSliceVar(&f.classes, "class", nil, "list the bets of these `CLASSES`, such as 6,5,4 or 5+1,0+1")
-	flags.IntVar(&f.least, "least", 0, "or all with `N` numbers right or more (default: half of a bet's numbers)")
-	flags.StringVar(&f.ticket, "ticket", "", "or only the bet with this `TICKET`, whatever its class")
+	flags.StringSliceVar(&f.wanted.Classes, "class", nil, "list the bets of these `CLASSES`, such as 6,5,4 or 5+1,0+1")
+	flags.IntVar(&f.wanted.Least, "least", 0, "or all with `N` numbers right or more (default: the prizes, or half right)")
+	flags.StringVar(&f.wanted.Ticket, "ticket", "", "or only the bet with this `TICKET`, whatever its class")
 	flags.BoolVar(&f.asJSON, "json", false, "print the result, the classes and their bets as JSON")
-	cmd.MarkFlagsMutuallyExclusive("class", "least", "ticket")
+	addIndexFlag(cmd, &f.index)
+	flags.StringVar(&f.proofs, "proof", "", "or judge only the bets that this `FILE` from \"draw prove\" proves")
+	cmd.MarkFlagsMutuallyExclusive("class", "least", "ticket", "proof")
+	cmd.MarkFlagsMutuallyExclusive("entrants", "bets", "hidden", "index", "proof")
 	return cmd
 }
 
 var errNoBets = errors.New("name the file of bets with --bets")
 
 func (f *winnersFlags) run(cmd *cobra.Command, path string) error {
-	if f.list.path == "" {
-		return errNoBets
-	} else if cmd.Flags().Changed("least") && f.least < 1 {
+	switch given := cmd.Flags().Changed; {
+	case f.list.path == "" && f.index == "" && f.proofs == "":
+		return errors.New("name the file of bets with --bets, or give --index or --proof")
+	case given("least") && f.wanted.Least < 1:
 		return errors.New("--least must be at least 1")
+	case (given("ticket") || f.index != "") && f.wanted.Ticket == "":
+		return errNoTicket
 	}
 	r, list, err := f.verify(cmd, path)
+	if errors.Is(err, errNoList) || (err == nil && !drawsNumbers(r.Plan.Method)) {
+		return errors.New(`this draw has entrants and no bets, so "draw verify" prints its winners`)
+	} else if err != nil {
+		return err
+	}
+	tally, err := f.tally(r, list)
 	if err != nil {
 		return err
-	} else if !drawsNumbers(r.Plan.Method) {
-		return errors.New(`this draw has entrants and no bets, so "draw verify" prints its winners`)
-	}
-	lotto := importer.NewLotto(r.Plan.Rules)
-	for _, name := range f.classes {
-		if !lotto.HasClass(name) {
-			return fmt.Errorf("this game has no class %q; its best is %v", name, lotto.Best())
-		}
-	}
-	isListed := f.winsIn(lotto)
-	if cmd.Flags().Changed("ticket") {
-		bets, err := betsOf(r.Plan, list, f.ticket)
-		if err != nil {
-			return err
-		}
-		isListed = func(bet string, _ *prizeClass) bool { return slices.Contains(bets, bet) }
-	}
-	classes := sortBets(lotto, list, r.Result, isListed)
-	if f.asJSON {
+	} else if f.asJSON {
 		value := f.remarks(r)
-		value["result"], value["classes"] = r.Result, classes
+		value["result"], value["classes"] = r.Result, tally.Classes
+		if len(tally.Prizes) > 0 {
+			value["prizes"] = tally.Prizes
+		}
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(value)
 	} else if f.reading != nil {
 		describeReading(cmd.ErrOrStderr(), f.reading)
 	}
-	return printClasses(cmd.OutOrStdout(), r.Result, classes)
+	return printTally(cmd.OutOrStdout(), r.Result, tally)
 }
 
-// betsOf returns the bets that have a ticket, and fails if there is none.
-func betsOf(plan *draw.Plan, list *draw.List, ticket string) ([]string, error) {
-	if !drawsNumbers(plan.Method) || list == nil {
-		return nil, errors.New("--ticket finds a bet, and this plan binds none")
+func (f *winnersFlags) tally(r *draw.Receipt, list *draw.List) (*importer.Tally, error) {
+	lotto := importer.NewLotto(r.Plan.Rules)
+	if list != nil {
+		return lotto.Tally(list, r.Result, f.wanted)
 	}
-	bets := importer.FindTicket(list, ticket)
-	if bets == nil {
-		return nil, fmt.Errorf("the ticket %q is %w", ticket, draw.ErrNotListed)
+	proofs, err := f.proofsFor(r.Plan)
+	if err != nil {
+		return nil, err
 	}
-	return bets, nil
+	return lotto.TallyProofs(proofs, r.Result)
 }
 
-func (f *winnersFlags) winsIn(lotto *importer.Lotto) func(string, *prizeClass) bool {
-	all := numbersRight(lotto.Best())
-	return func(_ string, c *prizeClass) bool {
-		if c.class.Right == nil || len(f.classes) > 0 {
-			return c.class.Right == nil || slices.Contains(f.classes, c.Name)
-		}
-		return numbersRight(c.class) >= cmp.Or(f.least, (cmp.Or(c.class.Marked, all)+1)/2)
+func (f *winnersFlags) proofsFor(plan *draw.Plan) ([]*draw.Proof, error) {
+	if f.index != "" {
+		return proveFromIndex(f.index, plan, f.wanted.Ticket)
 	}
-}
-
-func numbersRight(c importer.Class) (sum int) {
-	for _, count := range c.Right {
-		sum += count
+	data, err := readDocument(f.proofs)
+	if err != nil {
+		return nil, err
 	}
-	return sum
-}
-
-type prizeClass struct {
-	class  importer.Class
-	Name   string      `json:"class"`
-	Count  int         `json:"count"`
-	Listed []listedBet `json:"bets"`
-}
-
-type listedBet struct {
-	Position int    `json:"position"` // from 0, as in its proof
-	Ticket   string `json:"ticket"`
-	Bet      string `json:"bet"`
-}
-
-// sortBets returns every class that has a bet, best first.
-func sortBets(
-	lotto *importer.Lotto, list *draw.List, result draw.Result, isListed func(string, *prizeClass) bool,
-) []*prizeClass {
-	classes := map[string]*prizeClass{}
-	for position := range list.Len() {
-		bet, name := list.Name(position), "unread"
-		class, err := lotto.ClassOf(bet, result)
-		if err == nil {
-			name = class.String()
-		}
-		if classes[name] == nil {
-			classes[name] = &prizeClass{class: class, Name: name, Listed: []listedBet{}}
-		}
-		c := classes[name]
-		c.Count++
-		if isListed(bet, c) {
-			c.Listed = append(c.Listed, listedBet{position, importer.TicketOf(bet), bet})
-		}
+	proofs, err := draw.VerifyProofs(data, draw.Trust{Chain: plan.Chain, Plan: plan.Hash()})
+	if err != nil {
+		return nil, verdict(fmt.Errorf("%s: %w", f.proofs, err))
 	}
-	return slices.SortedFunc(maps.Values(classes), func(b, a *prizeClass) int {
-		return cmp.Or(numbersRight(a.class)-numbersRight(b.class),
-			slices.Compare(a.class.Right, b.class.Right), b.class.Marked-a.class.Marked)
-	})
+	return proofs, nil
 }
 
-func printClasses(w io.Writer, result draw.Result, classes []*prizeClass) error {
+// printTally ends a line with a count and a stake, as far as the game has them.
+func printTally(w io.Writer, result draw.Result, tally *importer.Tally) error {
 	out := bufio.NewWriter(w)
 	err := result.WriteText(out)
-	for _, c := range classes {
-		fmt.Fprintf(out, "class\t%s\t%d\n", c.Name, c.Count)
+	hasStakes := slices.ContainsFunc(tally.Classes, func(c *importer.Tier) bool { return c.Stake > 0 })
+	end := func(sum importer.Sum, counted bool) {
+		if counted || hasStakes {
+			fmt.Fprint(out, "\t", sum.Count)
+		}
+		if hasStakes {
+			fmt.Fprint(out, "\t", sum.Stake)
+		}
+		out.WriteByte('\n')
 	}
-	for _, c := range classes {
+	for _, c := range tally.Classes {
+		out.WriteString("class\t" + c.Name)
+		end(c.Sum, true)
+	}
+	for _, prize := range tally.Prizes {
+		out.WriteString("prize\t" + prize.Name)
+		end(prize.Sum, true)
+	}
+	for _, c := range tally.Classes {
 		for _, bet := range c.Listed {
-			fmt.Fprintf(out, "bet\t%s\t%s\n", c.Name, draw.AppendCell(nil, bet.Bet))
+			out.Write(draw.AppendCell(append(out.AvailableBuffer(), "bet\t"+c.Name+"\t"...), bet.Bet))
+			end(importer.Sum{Count: max(1, bet.Count), Stake: bet.Stake}, bet.Count > 0)
 		}
 	}
 	return cmp.Or(err, out.Flush())

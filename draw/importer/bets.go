@@ -24,7 +24,7 @@ func (r *reading) betsIn(rows []row, tickets map[string]int) []Entry {
 	// Two bets look the same only if their tickets do, so whole lines are kept just for the tickets that repeat.
 	lines := map[string]bool{}
 	doubt := func(row) error { return nil }
-	if lotto.least < lotto.most && !r.former {
+	if lotto.isKeno && !r.former {
 		doubt = lotto.kenoDoubts(rows)
 	}
 	for _, w := range rows {
@@ -39,18 +39,20 @@ func (r *reading) betsIn(rows []row, tickets map[string]int) []Entry {
 		}
 		line := keysOf(name, false)[0]
 		ticket := ticketKey(line)
-		_, fault := lotto.read(spare, name)
+		_, _, fault := lotto.read(spare, name)
 		if fault == nil {
 			fault = doubt(w)
 		}
 		kind, keeping, earlier := "bet", "the game's rules allow it", tickets[ticket]
 		if earlier == 0 {
 			tickets[ticket] = w.number
-		} else {
+		} else if i, isKept := slices.BinarySearchFunc(bets, earlier, func(e Entry, n int) int { return e.Row - n }); isKept {
+			lines[keysOf(bets[i].Name, false)[0]] = true
+		}
+		if earlier > 0 && !r.game.Lotto.Lines {
 			fault = fmt.Errorf("its ticket is on row %d too", earlier)
-			if i, isKept := slices.BinarySearchFunc(bets, earlier, func(e Entry, n int) int { return e.Row - n }); isKept {
-				lines[keysOf(bets[i].Name, false)[0]] = true
-			}
+		} else if lines[line] {
+			fault = errors.New("its ticket has the same bet on an earlier row")
 		}
 		if lines[line] {
 			keeping = ""

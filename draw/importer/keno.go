@@ -22,7 +22,7 @@ func (l *Lotto) kenoDoubts(rows []row) func(row) error {
 	start := max(0, slices.IndexFunc(rows, func(w row) bool { return l.fits(betIn(w)) }))
 	var ofHeader error
 	for _, w := range rows[:start] {
-		if hasUnlikeTitles(w, rows[start]) {
+		if !l.game.Lotto.Stakes && hasUnlikeTitles(w, rows[start]) {
 			ofHeader = fmt.Errorf("by the titles in row %d, some of its numbers may be no marks; "+
 				"remove any such column", w.number)
 		}
@@ -40,7 +40,7 @@ func (l *Lotto) kenoDoubts(rows []row) func(row) error {
 			return errors.New("its ticket has no digit, unlike most, so it may be a sum")
 		case (!countUp || w.cell(column) == "") && isDigits(ticket) && l.isOnDrum(ticket):
 			return errors.New("its first number would be taken for its ticket")
-		case hasUnlikeSigns(bet[ticketEnd(bet):]):
+		case !l.game.Lotto.Stakes && hasUnlikeSigns(bet[ticketEnd(bet):]):
 			return errors.New("different signs stand between its numbers, so some may be a date or a stake")
 		}
 		return ofHeader
@@ -74,11 +74,14 @@ func codesLike(tickets []string) func(string) bool {
 func holdsDigit(text string) bool { return strings.ContainsFunc(text, isDigit) }
 
 func (l *Lotto) fits(bet string) bool {
-	_, fault := l.read(nil, bet)
+	_, _, fault := l.read(nil, bet)
 	return fault == nil
 }
 
-func (l *Lotto) isOnDrum(number string) bool { return l.fits(" " + number) }
+func (l *Lotto) isOnDrum(number string) bool {
+	marked, err := l.appendNumbers(nil, number)
+	return err == nil && l.checkNumbers(marked) == nil
+}
 
 // hasUnlikeTitles takes "N1" and "N2", or "1st" and "2nd", for alike, and passes over the title above a bet's ticket.
 func hasUnlikeTitles(header, bet row) bool {

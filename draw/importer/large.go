@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"io"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -16,13 +17,24 @@ const (
 	MostDoubts = 100
 )
 
+// ReadBets reads a plain list of bets, and gives the doubts of [CheckBets], which it finds while the list is hashed.
+func ReadBets(r io.Reader, layout draw.Layout, answers Answers, game draw.Rules) (*draw.List, []Doubt, error) {
+	var doubts []Doubt
+	list, err := draw.ReadListWhile(r, layout, func(list *draw.List) { doubts = CheckBets(list, answers, game) })
+	return list, doubts, err
+}
+
 // CheckBets gives the first doubts that [Import] would have about a file of bets that is too large for it, and was
 // read as it is. No row can be left out of such a list, so only the answers that keep rows count.
 func CheckBets(list *draw.List, answers Answers, game draw.Rules) []Doubt {
-	repeats := repeatsAmong(list.Len(), func(at int) [2]string {
-		key := ticketKey(keysOf(list.Name(at), false)[0])
-		return [2]string{key, key}
-	})
+	lotto := NewLotto(game)
+	var repeats []repeat
+	if !game.Lotto.Lines { // and a list has no bet twice
+		repeats = repeatsAmong(list.Len(), func(at int) [2]string {
+			key := ticketKey(lookOf(list.Name(at)))
+			return [2]string{key, key}
+		})
+	}
 	// The parts are of one size, since a keno's bet is judged by its neighbours.
 	parts, keep := (list.Len()-1)/betsAtOnce+1, setOf(answers.Keep)
 	doubts := make([][]Doubt, parts)
@@ -31,10 +43,11 @@ func CheckBets(list *draw.List, answers Answers, game draw.Rules) []Doubt {
 	all.SetLimit(runtime.GOMAXPROCS(0))
 	for part := 0; part < parts && found.Load() < MostDoubts; part++ {
 		from, to := part*list.Len()/parts, (part+1)*list.Len()/parts
-		tickets := make(map[string]int, to-from)
+		tickets, repeated := map[string]int{}, map[int]bool{}
 		for ; len(repeats) > 0 && repeats[0].at < to; repeats = repeats[1:] {
+			repeated[repeats[0].at], repeated[repeats[0].first] = true, true
 			if earlier := repeats[0].first; earlier < from {
-				tickets[ticketKey(keysOf(list.Name(earlier), false)[0])] = list.Line(earlier)
+				tickets[ticketKey(lookOf(list.Name(earlier)))] = list.Line(earlier)
 			}
 		}
 		all.Go(func() error {
@@ -42,7 +55,7 @@ func CheckBets(list *draw.List, answers Answers, game draw.Rules) []Doubt {
 			if answers.Rest == "keep" {
 				r.Rest = answers.Rest
 			}
-			r.betsIn(rowsOf(list, from, to), tickets)
+			r.betsIn(lotto.suspectsIn(list, from, to, repeated), tickets)
 			doubts[part] = slices.Clone(first(MostDoubts, r.Doubts))
 			found.Add(int64(len(r.Doubts)))
 			return nil
@@ -52,11 +65,23 @@ func CheckBets(list *draw.List, answers Answers, game draw.Rules) []Doubt {
 	return first(MostDoubts, slices.Concat(doubts...))
 }
 
-func rowsOf(list *draw.List, from, to int) []row {
-	rows, cells := make([]row, to-from), make([]string, to-from)
-	for i := range rows {
-		cells[i] = list.Name(from + i)
-		rows[i] = row{list.Line(from + i), cells[i : i+1]}
+// lookOf returns as much of what a bet looks like as its ticket needs.
+func lookOf(bet string) string {
+	if ticket := bet[:ticketEnd(bet)]; isASCII(ticket) {
+		return ticket
+	}
+	return keysOf(bet, false)[0]
+}
+
+// suspectsIn leaves out the rows that no import would doubt. It keeps the first, as only that can be a header.
+func (l *Lotto) suspectsIn(list *draw.List, from, to int, repeated map[int]bool) (rows []row) {
+	spare := make([]int64, 0, 32)
+	for at := from; at < to; at++ {
+		bet := list.Name(at)
+		_, _, fault := l.read(spare, bet)
+		if fault != nil || at == from || l.isKeno || repeated[at] || isFormula(bet) || bet[0] == '#' {
+			rows = append(rows, row{list.Line(at), []string{bet}})
+		}
 	}
 	return rows
 }

@@ -153,12 +153,13 @@ test("commit makes the plans of the vectors", () => {
       range,
       extensions = [],
       drums,
+      lotto,
       replacement = false,
     } = plan;
     const entrants = c.list && new draw.List(fileOf(named("lists", c.list)), plan.entrants);
     const made = draw.commit(
       chain,
-      { title, round, method, count, alternates, seeds, range, extensions, entrants, drums, replacement },
+      { title, round, method, count, alternates, seeds, range, extensions, entrants, drums, lotto, replacement },
       { now: 0 },
     );
     assert.equal(draw.planHash(made), plan_hash);

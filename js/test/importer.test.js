@@ -181,6 +181,34 @@ test("each bet gets its class", () => {
   }
 });
 
+test("system bets, stakes and bonus balls win what the vectors say", async () => {
+  const games = JSON.parse(readFileSync(new URL("../../docs/vectors/lottos.json", import.meta.url)));
+  for (const { drums, lotto, result, bets, prizes } of games) {
+    const game = { method: "drums", drums, lotto };
+    const [judge, names] = [new Lotto(game), Object.keys(bets)];
+    for (const bet of names) {
+      const wins = judge
+        .winsOf(bet, result)
+        .map(({ name, prize = "", count, stake = 0 }) => [name, prize, count, stake]);
+      assert.deepEqual(wins, bets[bet], bet);
+    }
+    const tally = judge.tally(
+      names.map((name) => ({ name })),
+      result,
+    );
+    assert.deepEqual(
+      tally.prizes.map(({ name, count, stake = 0 }) => [name, count, stake]),
+      prizes,
+    );
+    const { doubts } = await importList([...names, names[0]].join("\n"), {}, game);
+    const unread = names.flatMap((bet, i) => (bets[bet].length > 0 ? [] : [i + 1]));
+    assert.deepEqual(
+      doubts.flatMap(({ rows }) => rows),
+      [...unread, names.length + 1],
+    );
+  }
+});
+
 test("every entrant of an imported list gets a sound proof", async () => {
   for (const count of [1, 2, 7, 12, 17]) {
     const names = Array.from({ length: count }, (_, i) => `Zoë-${i}`);

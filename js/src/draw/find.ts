@@ -9,6 +9,7 @@ import { closingTime } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
 import { isBatch, readSeries } from "../ticket/claims.js";
 import { ListError, readTitles } from "./file.js";
+import { withTraits } from "./label.js";
 import { guessLayout, type Layout, PLAIN } from "./layout.js";
 import type { List } from "./list.js";
 import { type Outcome, outcomeOf } from "./methods.js";
@@ -40,13 +41,13 @@ interface Registered {
 const MOST_DRAWN = 1000;
 
 /** What a claim says to draw. It is refused as invalid if it is senseless. */
-export function rulesOf({ numbers, root, layout, count, weight }: Claim): Rules {
+export function rulesOf({ label, numbers, root, layout, count, weight }: Claim): Rules {
   check(count > 0 || (weight === 0 && !/[^0]/.test(root + layout)), "it has a list with nobody on it");
   const entrants = count > 0 && { count, weight, root };
   const rules = withoutDefaults({ ...decodeNumbers(fromHex(numbers)), entrants }) as Rules;
   checkRules(rules, { registered: true });
   check(toHex(encodeNumbers(rules)) === numbers, "its numbers are not written in the one way that is allowed");
-  return rules;
+  return withTraits(rules, label);
 }
 
 /** The answer that a verified stamp gives, with the draw's verified round if that has come. */

@@ -12,6 +12,7 @@ export {
 } from "./hidden.js";
 export { type Format, guessLayout, type Layout } from "./layout.js";
 export { List } from "./list.js";
+export type { LottoRules } from "./lotto.js";
 export type { Match, Outcome, Result } from "./methods.js";
 export { Organiser, type Schedule, soonestClosing } from "./organiser.js";
 export {

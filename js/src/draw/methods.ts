@@ -1,6 +1,7 @@
 // DRAWS.md, section 6.
 import { fromHex, hash } from "../bytes.js";
 import type { List } from "./list.js";
+import { ballsOf, takeBonus } from "./lotto.js";
 import type { Range, Rules } from "./plan.js";
 import { Stream } from "./stream.js";
 
@@ -17,12 +18,16 @@ export interface Result {
   readonly integers?: readonly number[];
   /** Each drum's integers, in the order drawn. */
   readonly drums?: readonly (readonly number[])[];
+  /** The first drum's bonus balls. */
+  readonly bonus?: readonly number[];
 }
 
 /** As much of a result as needs no list. It is empty if the entrants have weights. */
 export interface Outcome {
   /** Each drum's numbers. A draw of integers has one drum. */
   readonly numbers?: readonly (readonly number[])[];
+  /** The first drum's bonus balls. */
+  readonly bonus?: readonly number[];
   /** Places on the list, from 0, in the order drawn. For a bracket, they are the unseeded in order of rank. */
   readonly positions?: readonly number[];
   /** The draw goes on beyond these. */
@@ -42,8 +47,8 @@ export function resultOf(rules: Rules, planHash: string, randomness: string, lis
 /** The first `most` of a draw, at a cost that does not grow with the list. */
 export function outcomeOf(rules: Rules, planHash: string, randomness: string, most: number): Outcome {
   const stream = new Stream(seedOf(planHash, randomness));
-  const { method, count = 0, alternates = 0, seeds = 0, range, entrants } = rules;
-  const drums = range ? [{ count, ...range }] : rules.drums;
+  const { method, count = 0, alternates = 0, seeds = 0, entrants } = rules;
+  const drums = ballsOf(rules);
   if (drums) {
     let left = most;
     const numbers: number[][] = [];
@@ -51,7 +56,7 @@ export function outcomeOf(rules: Rules, planHash: string, randomness: string, mo
       if (left > 0) numbers.push(integers(stream, Math.min(drum.count, left), drum));
       left -= drum.count;
     }
-    return { numbers, ...(left < 0 && { more: true }) };
+    return { numbers, ...takeBonus(rules, numbers), ...(left < 0 && { more: true }) };
   }
   const { count: n, weight } = entrants!;
   if (weight > n) return {};
@@ -78,7 +83,10 @@ function withOneTicketEach(stream: Stream, count: number, n: number): number[] {
 /** It takes nothing from the stream but below, so a test can walk every sequence of choices and count. */
 export function applyMethod(plan: Rules, stream: Stream, list: Entries | undefined, extra: number): Result {
   const { count = 0, alternates = 0, seeds = 0 } = plan;
-  if (plan.drums) return { drums: plan.drums.map((drum) => integers(stream, drum.count, drum)) };
+  if (plan.drums) {
+    const drums = ballsOf(plan)!.map((drum) => integers(stream, drum.count, drum));
+    return { drums, ...takeBonus(plan, drums) };
+  }
   if (plan.range || !list) return { integers: integers(stream, count, plan.range!) };
   const named = (positions: number[]) => positions.map((position) => list.nameAt(position));
   switch (plan.method) {

@@ -1,6 +1,7 @@
 // A method and its numbers, as a claim holds them. DRAWS.md gives the encoding.
 import { check } from "../errors.js";
 import { NUMBERS_SIZE } from "../registry/claim.js";
+import { ballsOf } from "./lotto.js";
 import type { Drum, Rules } from "./plan.js";
 
 /** A method's code is its place here, from 1. */
@@ -13,7 +14,7 @@ const unzigzag = (n: bigint) => Number(n & 1n ? -(n + 1n) / 2n : n / 2n);
 const drumFields = ({ count, min, max, distinct }: Drum) => [count, zigzag(min), zigzag(max), distinct];
 
 function fieldsOf(rules: Rules): (number | bigint | boolean)[] {
-  const { count = 0, alternates = 0, seeds = 0, replacement = false, extensions = [], drums = [] } = rules;
+  const { count = 0, alternates = 0, seeds = 0, replacement = false, extensions = [] } = rules;
   switch (rules.method) {
     case "winners":
       return [count, alternates];
@@ -24,7 +25,7 @@ function fieldsOf(rules: Rules): (number | bigint | boolean)[] {
     case "integers":
       return drumFields({ count, ...rules.range! });
     case "drums":
-      return [drums.length, ...drums.flatMap(drumFields)];
+      return [rules.drums!.length, ...ballsOf(rules)!.flatMap(drumFields)];
   }
   return [];
 }

@@ -5,8 +5,10 @@ import { check, malformed } from "../errors.js";
 import { array, boolean, type Document, hex, int, object, parse, quote, type Shape, signed, string } from "../json.js";
 import { readClaim } from "../registry/claim.js";
 import { MINUTE } from "../registry/id.js";
+import { labelOf } from "./label.js";
 import { checkLayout, type Layout } from "./layout.js";
 import type { List } from "./list.js";
+import { ballsOf, checkLotto, lottoOptions, type LottoRules } from "./lotto.js";
 import { encodeNumbers } from "./numbers.js";
 import { MAX, MAX_ENTRANTS, str, unprintable } from "./text.js";
 
@@ -22,6 +24,8 @@ export interface Rules {
   readonly entrants?: Pick<Summary, "count" | "weight" | "root">;
   readonly range?: Range;
   readonly drums?: readonly Drum[];
+  /** A claim has all of it but the prizes. */
+  readonly lotto?: LottoRules;
   /** Whether a sample may have an entrant more than once. */
   readonly replacement?: boolean;
 }
@@ -94,8 +98,29 @@ export function filled<T>(item: Shape<T>): Shape<readonly T[]> {
   };
 }
 
-const OPTIONAL = ["count", "alternates", "seeds", "extensions", "entrants", "range", "drums", "replacement"] as const;
+const OPTIONAL = [
+  "count",
+  "alternates",
+  "seeds",
+  "extensions",
+  "entrants",
+  "range",
+  "drums",
+  "lotto",
+  "replacement",
+] as const;
 type Optional = (typeof OPTIONAL)[number];
+
+const lottoFields = object<LottoRules>(
+  { bonus: nonZero, system: nonZero, stakes: given(boolean), lines: given(boolean), prizes: filled(string) },
+  ["bonus", "system", "stakes", "lines", "prizes"],
+);
+
+const lottoShape: Shape<LottoRules> = (value, where) => {
+  const lotto = lottoFields(value, where);
+  if (Object.keys(lotto).length === 0) throw malformed(`${where} must be left out when it is empty`);
+  return lotto;
+};
 
 export const planShape = object<Plan>(
   {
@@ -126,6 +151,7 @@ export const planShape = object<Plan>(
     ),
     range: object<Range>({ min: signed, max: signed, distinct: boolean }),
     drums: filled(object<Drum>({ count: int, min: signed, max: signed, distinct: boolean })),
+    lotto: lottoShape,
     replacement: given(boolean),
     registration: object<Registration>({ organiser: hex(32), name: string, salt: hex(32), closes: string, wait: int }),
   },
@@ -138,7 +164,7 @@ const METHODS = new Map<string, { needs: Optional[]; may?: Optional[] }>([
   ["shuffle", { needs: ["entrants"] }],
   ["bracket", { needs: ["entrants"], may: ["seeds"] }],
   ["integers", { needs: ["range", "count"] }],
-  ["drums", { needs: ["drums"] }],
+  ["drums", { needs: ["drums"], may: ["lotto"] }],
 ]);
 
 const isTime = (text: string) => /^\d{4}-/.test(text) && new Date(text).toJSON() === text;
@@ -199,6 +225,9 @@ export function checkRules(rules: Rules, { registered }: { registered: boolean }
     }
   }
   checkDrums(range ? [{ count, ...range }] : drums);
+  if (!rules.lotto) return;
+  checkLotto(drums, rules.lotto);
+  checkDrums(ballsOf(rules)!);
 }
 
 function checkDrums(drums: readonly Drum[]): void {
@@ -224,8 +253,8 @@ export function parsePlan(document: Document): Plan {
 export function claimBytes(plan: Plan): Uint8Array {
   const { registration, entrants } = plan;
   check(registration, "a plan with no registration has no claim and no ID");
-  const { organiser, name, salt, closes, wait } = registration;
-  const label = hash("draw-label", fromHex(salt), str(name), str(plan.title));
+  const { organiser, closes, wait } = registration;
+  const label = labelOf(plan);
   const terms = [fromHex(organiser), u32(Date.parse(closes) / MINUTE), u32(wait), label, encodeNumbers(plan)];
   if (!entrants) return concat(...terms, new Uint8Array(32 + 32 + 4 + 8));
   return concat(...terms, fromHex(entrants.root), layoutHash(entrants), u32(entrants.count), u64(entrants.weight));
@@ -268,11 +297,12 @@ function layoutOptions(layout: Layout): Uint8Array[][] {
 }
 
 /** The fields that count towards the hash only if a plan has them. */
-function optionsOf({ entrants, replacement, drums = [] }: Plan): Uint8Array[][] {
+function optionsOf({ entrants, replacement, drums = [], lotto }: Plan): Uint8Array[][] {
   return [
     ...(entrants ? layoutOptions(entrants) : []),
     replacement ? [str("replacement")] : [],
     ...drums.map((drum) => [str("drum"), u64(drum.count), ...rangeBytes(drum)]),
+    lotto ? lottoOptions(lotto) : [],
   ];
 }
 
@@ -283,7 +313,7 @@ export type Draw = { title?: string } & (
   | { method: "shuffle"; entrants: List }
   | { method: "bracket"; entrants: List; seeds?: number }
   | { method: "integers"; count: number; range: { min: number; max: number; distinct?: boolean }; bets?: List }
-  | { method: "drums"; drums: readonly Drum[]; bets?: List }
+  | { method: "drums"; drums: readonly Drum[]; lotto?: LottoRules; bets?: List }
 );
 
 /** Leaves out the fields that a plan never writes: those that are 0, false or empty. */
@@ -291,8 +321,9 @@ export const withoutDefaults = (fields: object): object =>
   Object.fromEntries(Object.entries(fields).filter(([, value]) => ![0, false].includes(value) && value?.length !== 0));
 
 export function makePlan(chain: Chain, draw: Draw, when: Pick<Plan, "round" | "due" | "registration">): Plan {
-  type Choices = Draw & { entrants?: List; bets?: List; range?: Range };
-  const { title = "", bets, entrants = bets, range, ...numbers } = draw as Choices;
+  type Choices = Draw & { entrants?: List; bets?: List; range?: Range; lotto?: LottoRules };
+  const { title = "", bets, entrants = bets, range, lotto = {}, ...numbers } = draw as Choices;
+  const game = withoutDefaults(lotto);
   const plan = {
     ...withoutDefaults(numbers),
     version: 1,
@@ -300,6 +331,7 @@ export function makePlan(chain: Chain, draw: Draw, when: Pick<Plan, "round" | "d
     chain: chain.hash,
     entrants: entrants && { ...entrants.layout, count: entrants.count, weight: entrants.weight, root: entrants.root },
     range: range && { ...range, distinct: range.distinct ?? false },
+    lotto: Object.values(game).some(Boolean) ? game : undefined,
     ...when,
   };
   return parsePlan(JSON.stringify(plan));

@@ -89,7 +89,7 @@ const match: Shape<Match> = (value, where) => {
 };
 
 const names = filled(string);
-const FIELDS = ["winners", "alternates", "sample", "order", "bracket", "integers", "drums"] as const;
+const FIELDS = ["winners", "alternates", "sample", "order", "bracket", "integers", "drums", "bonus"] as const;
 export const resultShape = object<Result>(
   {
     winners: names,
@@ -99,6 +99,7 @@ export const resultShape = object<Result>(
     bracket: filled(match),
     integers: filled(signed),
     drums: filled(array(signed)),
+    bonus: filled(signed),
   },
   FIELDS,
 );

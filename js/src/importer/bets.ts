@@ -21,7 +21,10 @@ export function betsIn(rows: Row[], r: Reading): Entry[] {
     const [line] = keysOf(name, false);
     const [key] = keysOf(ticketOf(line), true);
     const [same, first] = [lines.get(line), tickets.get(key)];
-    const fault = first ? `its ticket is on row ${first} too` : (lotto.faultOf(name) ?? doubt?.(row));
+    const again = r.game.lotto?.lines
+      ? same && "its ticket has the same bet on an earlier row"
+      : first && `its ticket is on row ${first} too`;
+    const fault = again || (lotto.faultOf(name) ?? doubt?.(row));
     if (!first) tickets.set(key, row.number);
     const isHeader = row === rows[0] && !lotto.wordsOf(name).some((word) => /^\d+$/.test(word));
     const [kind, why] = isHeader ? ["header", "it has no numbers, and may be a header"] : ["bet", fault!];

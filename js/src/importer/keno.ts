@@ -39,7 +39,7 @@ export function kenoDoubts(lotto: Lotto, rows: Row[]): (row: Row) => string | un
   const haveDigits = 2 * tickets.filter((ticket) => /\d/.test(ticket)).length > rows.length;
   const isCode = codesLike(tickets);
   const fits = (row: Row) => !lotto.faultOf(betIn(row));
-  const isOnDrum = (ticket: string) => !lotto.faultOf(` ${ticket}`);
+  const isOnDrum = (ticket: string) => !lotto.faultOf(` ${ticket}${lotto.hasStakes ? " x1" : ""}`);
   // Tickets that count up from 1 are numbers of the drum, or else some are just beyond it.
   const numbers = tickets.filter((ticket) => /^\d+$/.test(ticket));
   const isJustBeyond = (ticket: string) => ticket.replace(/^0+/, "").length <= 3 && !isOnDrum(ticket);
@@ -47,7 +47,7 @@ export function kenoDoubts(lotto: Lotto, rows: Row[]): (row: Row) => string | un
     2 * numbers.length >= rows.length &&
     (numbers.some(isJustBeyond) || 2 * numbers.filter(isOnDrum).length > numbers.length);
   const start = Math.max(0, rows.findIndex(fits));
-  const header = rows.slice(0, start).findLast((row) => hasUnlikeTitles(row, rows[start]));
+  const header = rows.slice(0, start).findLast((row) => !lotto.hasStakes && hasUnlikeTitles(row, rows[start]));
   let column = Infinity;
   for (const row of rows.slice(start)) {
     const at = row.cells.findIndex(Boolean);
@@ -60,7 +60,7 @@ export function kenoDoubts(lotto: Lotto, rows: Row[]): (row: Row) => string | un
       return "its ticket has no digit, unlike most, so it may be a sum";
     if ((!countUp || !row.cells[column]) && /^\d+$/.test(ticket) && isOnDrum(ticket))
       return "its first number would be taken for its ticket";
-    if (hasUnlikeSigns(bet.slice(firstWord(bet).length)))
+    if (!lotto.hasStakes && hasUnlikeSigns(bet.slice(firstWord(bet).length)))
       return "different signs stand between its numbers, so some may be a date or a stake";
     if (header)
       return `by the titles in row ${header.number}, some of its numbers may be no marks; remove any such column`;

@@ -15,6 +15,8 @@ export interface Claim {
   readonly organiser: string;
   /** How many rounds after the earliest one the draw is. */
   readonly wait: number;
+  /** A salted hash of the name and the title, which may begin with some of the rules. */
+  readonly label: string;
   /** The method and its numbers, still encoded. */
   readonly numbers: string;
   /** The list's root, the hash of its layout, its count and its weight. They are zero if there is no list. */
@@ -26,13 +28,14 @@ export interface Claim {
 
 export function readClaim(chain: Uint8Array, bytes: Uint8Array): Claim {
   const fields = cut(bytes, 32, 4, 4, 32, NUMBERS_SIZE, 32, 32, 4, 8);
-  const [organiser, minute, wait, , numbers, root, layout, count, weight] = fields;
+  const [organiser, minute, wait, label, numbers, root, layout, count, weight] = fields;
   const id = concat(minute, hash("draw-id", chain, bytes.subarray(0, TERMS_SIZE))).subarray(0, ID_SIZE);
   return Object.freeze({
     id: idText(id),
     hash: toHex(hash("claim", chain, bytes)),
     organiser: toHex(organiser),
     wait: view(wait).getUint32(0),
+    label: toHex(label),
     numbers: toHex(numbers),
     root: toHex(root),
     layout: toHex(layout),

@@ -58,8 +58,10 @@ function asRegistered(plan: TicketPlan, chain: string, salt: string): Plan {
   return { ...plan, version: 1, chain, registration };
 }
 
-const checkOneResult = ({ extensions }: TicketPlan) =>
+function checkOneResult({ extensions, lotto }: TicketPlan): void {
   check(!extensions, "a ticket has one result, so its sample can have no extensions");
+  check(!lotto, "a ticket cannot have a lotto's rules; register that draw by itself");
+}
 
 /** Checks what an organiser has chosen. */
 export function makeTicketPlan(chain: Chain, draw: Draw): TicketPlan {

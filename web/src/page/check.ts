@@ -56,13 +56,13 @@ function say(status: Child, ...body: Child[]): void {
 }
 
 function actions(
-  { plan, id, link, result, hidden, listMatches, format, rules, classes }: Report,
+  { plan, id, link, result, hidden, listMatches, format, rules, tally }: Report,
   onPrint: () => void,
 ): Child[] {
   const print = result && button("print", "Print the record", onPrint);
   const names = fileNames(id ?? "", plan, format);
   const byClass = async () => save(await verifier!.run("betsByClass", rules!), names.classes);
-  const winners = !!classes?.length && button("save-classes", "Save the bets by class", byClass);
+  const winners = !!tally && button("save-classes", "Save the bets by class", byClass);
   if (!link) return [print && el("div.actions", print, winners)];
   const { receipt, named } = link;
   const provesAll = listMatches && proofMaker(report!) && plan!.entrants!.count <= MOST_PROOFS;
@@ -144,7 +144,7 @@ function show(): void {
   const drawn = refused ? [] : result(report);
   const placed = refused
     ? []
-    : (report.entrants ?? []).filter(({ places, prize }) => prize || (places && report!.listMatches));
+    : (report.entrants ?? []).filter(({ places, wins }) => wins || (places && report!.listMatches));
   const fates = placed.map((entrant) => el("p", el("strong", name(entrant.name)), ...fate(report!, entrant)));
   const claim = report.id
     ? "This result counts only if this is the draw that was announced."

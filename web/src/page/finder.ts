@@ -2,7 +2,7 @@
 import type { Report } from "../worker/report.js";
 import type { Hit, Hits, Place } from "../worker/search.js";
 import { type Child, el, fill, name } from "./dom.js";
-import { counted, hasBets, number, rightIn } from "./words.js";
+import { counted, fared, hasBets, number } from "./words.js";
 
 const RANKS: Partial<Record<Place["part"], string>> = { winners: "winner", alternates: "alternate" };
 const MOST_PLACES = 50;
@@ -16,12 +16,12 @@ function drawnAs(places: Place[]): string {
 }
 
 /** What follows an entrant's name in a sentence. */
-export function fate({ rules }: Report, { weight, places, prize }: Hit): Child[] {
+export function fate({ rules }: Report, { weight, places, wins }: Hit): Child[] {
   const { method, entrants } = rules!;
   const hasTickets = method === "winners" || entrants!.weight > entrants!.count;
   const tickets = hasTickets ? `, with ${number(weight)} of the ${counted(entrants!.weight, "ticket")}` : "";
-  if (prize?.marked) return [` is on the list, and has ${rightIn(prize)} numbers right.`];
-  if (prize) return [" is on the list, but does not fit the game, so compare it with the numbers yourself."];
+  if (wins?.[0].marked) return [` is on the list, and has ${fared(rules!, wins)}`];
+  if (wins) return [" is on the list, but does not fit the game, so compare it with the numbers yourself."];
   if (!places || hasBets(rules!)) return [` is on the list${tickets}.`];
   if (places.length === 0) return [` was in the draw${tickets}, and was not drawn.`];
   const [{ part, rival, place }] = places;

@@ -3,7 +3,7 @@ import type { Match } from "../../../js/src/draw/index.js";
 import type { Report } from "../worker/report.js";
 import { bracketOf, MOST_DRAWN } from "./bracket.js";
 import { type Child, el, facts, name, scrolling } from "./dom.js";
-import { counted, number, rightIn } from "./words.js";
+import { number, rightIn, staked } from "./words.js";
 
 type Item = string | number | Match;
 
@@ -38,15 +38,18 @@ export function partsOf({ rules, result, extra = 0 }: Report): Part[] {
     ...(rules.drums ?? []).flatMap((drum, i) =>
       part(`Drum ${i + 1}, in the order drawn`, "ol.numbers", result.drums?.[i] ?? [], drum.count),
     ),
+    ...part("Bonus, from drum 1", "ol.numbers", result.bonus, rules.lotto?.bonus ?? 0),
   ];
 }
 
-export function betsByClass({ classes = [] }: Report): Child[] {
-  const rows = classes.map((prize): [string, string] => [
-    prize.marked ? `${rightIn(prize)} right` : "Not of this game",
-    counted(prize.count, "bet"),
+export function betsByClass({ tally, rules }: Report): Child[] {
+  if (!tally) return [];
+  const prizes = tally.prizes.map((won): [string, string] => [`Prize for ${won.name}`, staked(rules!, won)]);
+  const classes = tally.classes.map((won): [string, string] => [
+    won.marked ? rightIn(won) : "Not of this game",
+    staked(rules!, won),
   ]);
-  return rows.length > 0 ? [el("h3", "How the bets did"), el("div.classes", facts(...rows))] : [];
+  return [el("h3", "How the bets did"), el("div.classes", facts(...prizes, ...classes))];
 }
 
 export function result(report: Report): Child[] {

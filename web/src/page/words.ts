@@ -1,5 +1,5 @@
-import type { Drum, Rules } from "../../../js/src/draw/index.js";
-import type { PrizeClass } from "../../../js/src/importer/index.js";
+import type { Drum, LottoRules, Rules } from "../../../js/src/draw/index.js";
+import type { PrizeClass, Win } from "../../../js/src/importer/index.js";
 
 export const number = (n: number) => n.toLocaleString("en");
 export const counted = (n: number, noun: string) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
@@ -27,15 +27,26 @@ export function duration(milliseconds: number): string {
 /** Whether a plan draws numbers, and fixes a file of bets on them. */
 export const hasBets = ({ entrants, range, drums }: Rules) => !!entrants && !!(range ?? drums);
 
+function describeLotto({ bonus, system, stakes, lines, prizes }: LottoRules = {}): string {
+  const parts = [
+    bonus && `The first drum then gives ${counted(bonus, "bonus ball")}`,
+    system && `A system bet marks up to ${system} numbers`,
+    stakes && "Bets have stakes",
+    lines && "A ticket may have several lines",
+    prizes && `The prizes are for ${prizes.join(", ")}`,
+  ];
+  return parts.map((part) => (part ? `. ${part}` : "")).join("");
+}
+
 export function describe(
-  { method, count = 0, alternates, seeds, extensions, entrants, range, drums, replacement }: Rules,
+  { method, count = 0, alternates, seeds, extensions, entrants, range, drums, lotto, replacement }: Rules,
   extra = 0,
 ): string {
   if (!entrants || range || drums) {
     const numbers = ({ count, distinct, min, max }: Drum) =>
       `${counted(count, distinct && count > 1 ? "different number" : "number")} from ${min} to ${max}`;
     const bets = entrants ? `, with ${counted(entrants.count, "bet")}` : "";
-    return (drums ?? [{ count, ...range! }]).map(numbers).join(", and then ") + bets;
+    return (drums ?? [{ count, ...range! }]).map(numbers).join(", and then ") + bets + describeLotto(lotto);
   }
   const all = counted(entrants.count, "entrant");
   const tickets = entrants.weight > entrants.count ? `, who hold ${counted(entrants.weight, "ticket")}` : "";
@@ -55,7 +66,27 @@ export function describe(
 }
 
 /** How many numbers the bets of a class have right. */
-export const rightIn = ({ right, marked }: PrizeClass) => `${right.join(" + ")} of ${marked}`;
+export const rightIn = ({ right, marked, bonus }: PrizeClass, noun = "") =>
+  `${right.join(" + ")} of ${marked} ${noun}right${bonus ? ", and a bonus ball" : ""}`;
+
+export const staked = ({ lotto }: Rules, { count, stake }: Pick<Win, "count" | "stake">) =>
+  counted(count, lotto?.system ? "combination" : "bet") + (stake ? `, with a stake of ${number(stake)}` : "");
+
+/** How one bet did, after "has". Only a plan, and not its ID alone, names the prizes. */
+export function fared(rules: Rules, wins: Win[]): string {
+  const best = `${wins.length > 1 ? "at best " : ""}${rightIn(wins[0], "numbers ")}.`;
+  const { prizes, system, stakes } = rules.lotto ?? {};
+  const each = (win: Win) =>
+    ` ${win.prize ? `It wins the prize for ${win.prize}` : `It is in class ${win.name}`}${system || stakes ? ` with ${staked(rules, win)}` : ""}.`;
+  if (!prizes) return best + (system || stakes ? wins.map(each).join("") : "");
+  return (
+    best +
+    (wins
+      .filter(({ prize }) => prize)
+      .map(each)
+      .join("") || " It wins no prize.")
+  );
+}
 
 export const timetable = ({ parts, step }: { parts: number; step: number }) =>
   `the series has ${counted(parts, "draw")}, ${step % 60 ? counted(step, "second") : counted(step / 60, "minute")} apart`;

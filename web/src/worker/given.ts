@@ -1,8 +1,10 @@
 // Everything that came with a draw: the reader's files, and the parts of a link. Each piece is held to one plan, and
 // none takes another's place, so a verdict speaks for them all.
+import { utf8 } from "../../../js/src/bytes.js";
 import * as draw from "../../../js/src/draw/index.js";
 import { hasByteOrderMark, readAlike } from "../../../js/src/draw/layout.js";
 import { check, hasCode, invalid, unknown } from "../../../js/src/errors.js";
+import { ticketOf } from "../../../js/src/importer/index.js";
 import { findImport, isBoundBy, mayBeImported, simplePlanOf } from "../../../js/src/importer/match.js";
 import { keepResult, type Report, verified } from "./report.js";
 
@@ -87,6 +89,15 @@ export const pieceOf = (bytes: Uint8Array, kind = kindOf(bytes, "")): Piece => (
   standing: { kind, state: "open" },
 });
 
+/** The proofs of one ticket's bets, if the file has just those. */
+function linesOfTicket(file: Uint8Array): string[] {
+  const proofs = file.length < 1 << 20 && have("every", file, "plan", "position") ? objectsIn(file) : [];
+  const tickets = proofs
+    .map((text) => JSON.parse(text))
+    .map(({ plan, name }) => plan?.lotto?.lines && ticketOf(`${name}`).toLowerCase());
+  return tickets.every((ticket) => ticket && ticket === tickets[0]) ? proofs : [];
+}
+
 /** An order that depends only on what the files are. */
 function byContent(a: Piece, b: Piece): number {
   if (a.bytes.length !== b.bytes.length) return a.bytes.length - b.bytes.length;
@@ -109,6 +120,12 @@ export async function readFiles(report: Report, files: File[]): Promise<Piece[]>
       throw unknown("it has over 500 MB, which is more than this page can read; the command can check it");
     }
     const standing = Object.assign(report.files[i], { kind: kindOf(bytes, file.name) });
+    const lines = standing.kind === "list" ? linesOfTicket(bytes) : [];
+    if (lines.length > 0) {
+      standing.kind = "proof";
+      pieces.push(...lines.map((text) => ({ bytes: utf8(text), name: file.name, standing })));
+      continue;
+    }
     const isMarked = standing.kind !== "list" && hasByteOrderMark(bytes); // as some editors save a document
     pieces.push({ bytes: isMarked ? bytes.subarray(3) : bytes, name: file.name, standing });
   }
@@ -216,7 +233,8 @@ function whyNoList(file: Uint8Array): string | undefined {
   if (have("every", file, "plan", "position")) return "it has many proofs of entry, so give just one line of it";
   const start = new TextDecoder().decode(file.subarray(0, 1 << 16));
   if (/^https?:\S+#plan=\S+\s*$/.test(start)) return "it holds a link, which you can paste into the box for an ID";
-  if (start.startsWith("class,bet\nclass ")) return "it has the bets by class, which this page works out from the bets";
+  if (/^class,bet(,combinations,stake)?\nclass /.test(start))
+    return "it has the bets by class, which this page works out from the bets";
 }
 
 /** Imports a file that `readList` has refused, or gives the plainest reason why it is not the draw's. */

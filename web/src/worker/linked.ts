@@ -89,10 +89,11 @@ function drawUnnamed(report: Report): void {
 }
 
 /** As much of a result as the claim alone gives: numbers, or places on a list that has no weights. */
-function drawWithoutList(report: Report, { numbers, positions, more }: draw.Outcome): void {
+function drawWithoutList(report: Report, { numbers, bonus, positions, more }: draw.Outcome): void {
   const { rules, hash, randomness } = report;
   verified.partial = more || !!report.extra;
-  if (numbers) return keepResult(report, rules!.drums ? { drums: numbers } : { integers: numbers[0] });
+  if (numbers)
+    return keepResult(report, rules!.drums ? { drums: numbers, ...(bonus && { bonus }) } : { integers: numbers[0] });
   if (!positions) return;
   const [entries, { method, count, entrants }] = [positions.map(entryAt), rules!];
   const alternates = entries.slice(count);

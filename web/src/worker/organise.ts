@@ -88,11 +88,12 @@ export function readAnnounced(file: string): Announced {
 }
 
 function withBets(chain: Chain, organiser: draw.Organiser, announced: draw.Plan): draw.Plan {
-  const [{ title, drums = [] }, { name, closes, wait }] = [announced, announced.registration!];
+  const [{ title, drums = [], lotto }, { name, closes, wait }] = [announced, announced.registration!];
   const plan = organiser.plan(chain, {
     method: "drums",
     title,
     drums,
+    lotto,
     name,
     closes: new Date(closes),
     wait,

@@ -1,6 +1,6 @@
 // What an examination tells the page, and what the worker keeps of it.
 import type * as draw from "../../../js/src/draw/index.js";
-import type { Imported, PrizeClass } from "../../../js/src/importer/index.js";
+import type { Imported, Tally } from "../../../js/src/importer/index.js";
 import type { Series, TicketAnswer } from "../../../js/src/ticket/index.js";
 import type { Standing } from "./given.js";
 import type { Failure } from "./rounds.js";
@@ -47,7 +47,7 @@ export interface Report {
   /** The start of each part of the result. It follows from the plan, which may have been made after the round. */
   result?: draw.Result;
   /** How many of a lotto's bets are in each class, best first. */
-  classes?: (PrizeClass & { count: number })[];
+  tally?: Tally;
   /** Those whose proofs of entry were given. */
   entrants?: (Hit & { position: number })[];
   /** For an ID: what its link has, the receipt that it gave, and a link that also names those drawn. An ID alone is neither private nor public. */

@@ -1,8 +1,8 @@
 // Finding entrants on a verified list, and in its result.
 import * as draw from "../../../js/src/draw/index.js";
 import { drawsNumbers } from "../../../js/src/draw/plan.js";
-import { type PrizeClass, ticketOf } from "../../../js/src/importer/index.js";
-import { countClasses, judgeOf } from "./bets.js";
+import { ticketOf, type Win } from "../../../js/src/importer/index.js";
+import { judgeOf, tallyOf } from "./bets.js";
 import { entryAt, type Report, verified } from "./report.js";
 
 /** One place in a result. A sample with replacement can give an entrant several. */
@@ -18,7 +18,7 @@ export interface Hit extends draw.Entrant {
   /** Where the result has them. It is left out while that is not known. */
   places?: Place[];
   /** How well a bet did, once that is known. */
-  prize?: PrizeClass;
+  wins?: Win[];
 }
 
 export type Hits = { hits: Hit[]; others: number };
@@ -43,8 +43,8 @@ function placesOf(listedAs: string): Place[] | undefined {
 /** Says how the bets and each holder of a proof of entry fared. With replacement, the start of a result cannot show all their places. */
 export function placeEntrants(report: Report): void {
   const { entrants = [], unnamed, rules } = report;
-  report.classes = countClasses(rules!);
-  for (const entrant of entrants) entrant.prize = judgeOf(rules!)?.(entrant.name);
+  report.tally = tallyOf(rules!);
+  for (const entrant of entrants) entrant.wins = judgeOf(rules!)?.(entrant.name);
   if (verified.partial && rules!.replacement) return;
   for (const entrant of entrants) entrant.places = placesOf(unnamed ? entryAt(entrant.position) : entrant.name);
 }
@@ -81,8 +81,9 @@ function searchBets(list: draw.List, text: string, rules: draw.Rules): Hits {
   const [ticket, judge, hits] = [text.toLowerCase(), judgeOf(rules), [] as Hit[]];
   for (const bet of list)
     if (bet.name === text || ticketOf(bet.name).toLowerCase() === ticket)
-      hits.push({ ...bet, prize: judge?.(bet.name) });
-  return { hits: hits.slice(0, MOST_HITS), others: Math.max(0, hits.length - MOST_HITS) };
+      hits.push({ ...bet, wins: judge?.(bet.name) });
+  const most = rules.lotto?.lines ? hits.length : MOST_HITS; // each line of a ticket may have won
+  return { hits: hits.slice(0, most), others: Math.max(0, hits.length - most) };
 }
 
 /** The entrants who have each word of a text in their names. The closest come first, and then those who were drawn. */

@@ -1,0 +1,52 @@
+package draw
+
+// Checkers call a claim void if they do not know its numbers, but they take any label. So a rule that came after the
+// first release is in the label, and the numbers stay those that give every release the same balls.
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tallyglass.example/tallyglass/internal/crypto/curve"
+)
+
+// traitsMark begins a label that has traits, which are the four bytes after it.
+const traitsMark = "traits/1"
+
+// Where each trait begins, in bits.
+const (
+	bonusAt  = 0
+	systemAt = 2
+	stakesAt = 7
+	linesAt  = 8
+)
+
+func (p *Plan) label() [32]byte {
+	r, l := p.Registration, p.Lotto
+	options := l.options()
+	label := curve.Hash("draw-label", r.Salt[:], str(r.Name), str(p.Title), options)
+	if options != nil {
+		traits := l.Bonus<<bonusAt | l.System<<systemAt | bit(l.Stakes)<<stakesAt | bit(l.Lines)<<linesAt
+		copy(label[:], binary.BigEndian.AppendUint32([]byte(traitsMark), uint32(traits)))
+	}
+	return label
+}
+
+// readTraits adds what a label says to a sound claim. Traits that do not fit it say nothing, and never make it void.
+func (c *Claim) readTraits(label [32]byte) {
+	if string(label[:len(traitsMark)]) != traitsMark {
+		return
+	}
+	traits := uint64(binary.BigEndian.Uint32(label[len(traitsMark):]))
+	field := func(at, end int) uint64 { return traits % (1 << end) >> at }
+	game := c.Rules
+	game.Lotto = Lotto{Bonus: field(bonusAt, systemAt), System: field(systemAt, stakesAt),
+		Stakes: field(stakesAt, linesAt) == 1, Lines: field(linesAt, linesAt+1) == 1}
+	if game.Method == Drums && game.Drums[0].Count > game.Lotto.Bonus {
+		game.Drums = slices.Clone(game.Drums)
+		game.Drums[0].Count -= game.Lotto.Bonus
+		if game.checkLotto() == nil {
+			c.Rules = game
+		}
+	}
+}
