@@ -26,7 +26,7 @@ type callFlags struct{ address, office string }
 func (f *callFlags) addFlags(cmd *cobra.Command) {
 	// Calls give any language hundreds of times the results a second that running a command for each does. They are off
 	// because they take a second port. Turn them on at a relay beside your own program. See journal/other-languages.md.
-	cmd.Flags().StringVar(&f.address, "calls", "", "answer calls for dice, matches and tickets at a loopback `HOST:PORT`")
+	cmd.Flags().StringVar(&f.address, "calls", "", "answer calls for dice, draws and tickets at a loopback `HOST:PORT`")
 	// An office lets calls register draws, a gain that has no figure. It is off because it needs a disk, and lets every
 	// program on the machine use its key. Turn it on to give out tickets. See journal/other-languages.md.
 	cmd.Flags().StringVar(&f.office, "office", "", "let calls give out tickets, with the key and batches in this `FOLDER`")

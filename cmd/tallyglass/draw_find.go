@@ -106,7 +106,7 @@ func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) 
 			"closes": id.Closes().Format(beacon.TimeLayout), "organiser": claim.Organiser, "plan_hash": claim.Plan,
 			"rules": claim.Rules, "count": claim.Count, "weight": claim.Weight,
 			"round": stamp.Round, "due": c.Due(stamp.Round).Format(beacon.TimeLayout)})
-		if isLate(c.Chain(), stamp) {
+		if draw.IsLate(c.Chain(), stamp) {
 			origin.values["late"] = true
 		}
 		if round != nil {

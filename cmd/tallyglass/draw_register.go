@@ -241,20 +241,12 @@ func (f *commitFlags) send(
 	} else if err != nil {
 		return verdict(fmt.Errorf("%w; refund any tickets, or announce a new ID and choose another --out", err))
 	}
-	if f.toPublish && closedBefore(c.Chain(), stamp, lookahead, time.Since(start)) {
+	if f.toPublish && draw.ClosedBefore(c.Chain(), stamp, lookahead, time.Since(start)) {
 		return invalid{errors.New("the chain shows that this draw had closed before it was made, so this machine's clock " +
 			"and its mirrors were behind; do not publish the ID, but set the clock, and choose another --out")}
 	}
 	fmt.Fprintf(stderr, "Registered. The draw is round %d, due at %s.\n\n", round, c.Due(round).Format(beacon.TimeLayout))
 	return nil
-}
-
-// closedBefore reports whether a stamp proves that its draw had closed so long ago. A block is begun no sooner than one
-// lookahead before its first round, and even a slow clock measures the time that has passed.
-func closedBefore(chain *beacon.Chain, stamp *beacon.Stamp, lookahead, ago time.Duration) bool {
-	first := stamp.Through - chain.RoundsPerBlock() + 1
-	begun := chain.Due(first).Add(-max(lookahead, chain.Lookahead())) // a motion may have changed it meanwhile
-	return begun.Add(-ago).After(chain.Due(chain.EarliestRound(stamp.ID)))
 }
 
 // progress says what a registration that began at start is waiting for. Servers refuse a claim that is a

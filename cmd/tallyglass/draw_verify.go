@@ -132,7 +132,7 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 // remarks has all that the text says beside "valid", for a program.
 func (f *drawVerifyFlags) remarks(r *draw.Receipt) object {
 	value := object{}
-	if isLate(r.Chain, r.Stamp) {
+	if draw.IsLate(r.Chain, r.Stamp) {
 		value["late"] = true
 	}
 	if read := f.reading; read != nil {
@@ -142,13 +142,8 @@ func (f *drawVerifyFlags) remarks(r *draw.Receipt) object {
 	return value
 }
 
-// isLate reports whether a plan reached the chain only after its closing time.
-func isLate(chain *beacon.Chain, stamp *beacon.Stamp) bool {
-	return stamp != nil && closedBefore(chain, stamp, 0, 0)
-}
-
 func describeLate(w io.Writer, chain *beacon.Chain, stamp *beacon.Stamp) {
-	if isLate(chain, stamp) {
+	if draw.IsLate(chain, stamp) {
 		fmt.Fprintln(w, "late      the plan reached the chain after its closing time, so nothing shows that its ID is older")
 	}
 }

@@ -28,8 +28,8 @@ the last minutes in memory, and fetches older history when a reader asks for it.
 Name several mirrors or other relays, of different operators. Each round comes from the
 quickest. At a start it waits until over half of them, or a pinned one, confirm what it takes.
 
-With --calls it also rolls dice, deals matches and checks tickets for programs on its own
-machine, in any language. docs/guides/other-languages.md lists those calls.`,
+With --calls it also rolls dice, deals matches, and runs draws and tickets for programs on
+its own machine, in any language. docs/guides/other-languages.md lists those calls.`,
 		Example: "  tallyglass relay --chain HASH --url https://a.example,https://b.example,https://c.example",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },

@@ -52,6 +52,15 @@ var calls = map[string]call{
 	"/match/commit":    taking((*Server).commit),
 	"/match/accept":    taking((*Server).acceptMatch),
 	"/match/compare":   taking((*Server).compare),
+	"/draw/id":         organising(taking((*Server).drawID)),
+	"/draw/plan":       taking((*Server).plan),
+	"/draw/register":   organising(taking((*Server).registerDraw)),
+	"/draw/run":        taking((*Server).run),
+	"/draw/prove":      taking((*Server).proveEntry),
+	"/draw/find":       taking((*Server).findDraw),
+	"/draw/verify":     taking((*Server).verify),
+	"/draw/check":      taking((*Server).checkEntry),
+	"/draw/winners":    taking((*Server).winners),
 	"/lock":            taking((*Server).lock),
 	"/unlock":          taking((*Server).unlock),
 	"/ticket/submit":   organising(taking((*Server).submit)),
@@ -99,6 +108,17 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 
 const maxRequest = 16 << 20
 
+// limitFor leaves a draw's request room for ten million bets.
+func limitFor(path string) int64 {
+	if strings.HasPrefix(path, "/draw/") {
+		return 32 * maxRequest
+	}
+	return maxRequest
+}
+
+// lines is an answer with an object on each line, which may be too long to hold.
+type lines func(io.Writer) error
+
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	call := calls[r.URL.Path]
 	switch {
@@ -110,9 +130,13 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Allow", http.MethodPost)
 		refuse(w, http.StatusMethodNotAllowed, "a call is a POST of a JSON object")
 	default:
-		answer, err := s.answer(r.Context(), call, http.MaxBytesReader(w, r.Body, maxRequest))
+		answer, err := s.answer(r.Context(), call, http.MaxBytesReader(w, r.Body, limitFor(r.URL.Path)))
 		if err != nil {
 			refuse(w, statusOf(err), err.Error())
+			return
+		} else if write, isLong := answer.(lines); isLong {
+			w.Header().Set("Content-Type", "application/jsonl")
+			write(w) // which fails only if the caller has gone
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
@@ -122,8 +146,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) answer(ctx context.Context, call call, body io.Reader) (any, error) {
 	request, err := io.ReadAll(body)
-	if err != nil {
-		return nil, fmt.Errorf("a request has at most %d MiB: %w", maxRequest>>20, err)
+	if long, isLong := errors.AsType[*http.MaxBytesError](err); isLong {
+		return nil, fmt.Errorf("this request has at most %d MiB: %w", long.Limit>>20, err)
+	} else if err != nil {
+		return nil, err
 	}
 	return call(s, ctx, bytes.TrimPrefix(request, []byte("\uFEFF"))) // which .NET's writers put first
 }
@@ -137,10 +163,10 @@ func statusOf(err error) int {
 		return http.StatusBadGateway
 	// A mirror's forgery is invalid too, but is no verdict on what the caller sent.
 	case has[*client.ServerError](err), has[*client.StaleError](err),
-		is(client.ErrUnavailable, client.ErrNotYet, ticket.ErrBusy, ticket.ErrClosed):
+		is(client.ErrUnavailable, client.ErrNotYet, draw.ErrPending, ticket.ErrBusy, ticket.ErrClosed):
 		return http.StatusServiceUnavailable
 	case is(beacon.ErrInvalid, beacon.ErrMalformed, beacon.ErrWrongChain, secrecy.ErrTooLate, draw.ErrClosed,
-		draw.ErrRival, ticket.ErrWithheld):
+		draw.ErrRival, draw.ErrVoid, ticket.ErrWithheld):
 		return http.StatusUnprocessableEntity
 	case has[*http.MaxBytesError](err):
 		return http.StatusRequestEntityTooLarge

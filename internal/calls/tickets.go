@@ -18,7 +18,7 @@ import (
 func organising(answer call) call {
 	return func(s *Server, ctx context.Context, request []byte) (any, error) {
 		if s.office == nil {
-			return nil, errors.New("this relay gives out no tickets; start it with --office")
+			return nil, errors.New("this relay gives out no tickets and registers no draws; start it with --office")
 		}
 		return answer(s, ctx, request)
 	}
