@@ -110,6 +110,12 @@ func (v *vectors) addGoodLists() {
 		entrant{"Ann", 1}, entrant{"Bo", 5}, entrant{"Cy", 2}, entrant{"Di", 1}, entrant{"Ed", 10}, entrant{"Flo", 3}, entrant{"Gus", 1})
 	v.addList("weighted, one ticket moved", CSV, "name,weight\nAnn,2\nBo,4\nCy,2\nDi,1\nEd,10\nFlo,3\nGus,1\n", 0,
 		entrant{"Ann", 2}, entrant{"Bo", 4}, entrant{"Cy", 2}, entrant{"Di", 1}, entrant{"Ed", 10}, entrant{"Flo", 3}, entrant{"Gus", 1})
+	manifest := []entrant{{"North 1", 120}, {"South Bay 1", 4_000_000_000}, {"North 2 #1", 1}, {"Mail", 3}, {"South Bay 2", 5_000_000_000}}
+	table := "name,weight\n"
+	for _, batch := range manifest {
+		table += fmt.Sprintf("%s,%d\n", batch.Name, batch.Weight)
+	}
+	v.addList("a manifest", CSV, table, 0, manifest...)
 	v.addList("heaviest", CSV, "name,weight\nAnn,4503599627370496\nBo,4503599627370494\nCy,1\n", 0,
 		entrant{"Ann", 1 << 52}, entrant{"Bo", 1<<52 - 2}, entrant{"Cy", 1})
 	v.addList("no weight column", CSV, "\nname\nAnn\nBo", 0, entrant{"Ann", 1}, entrant{"Bo", 1})
@@ -203,6 +209,11 @@ func (v *vectors) addReceipts() {
 	add("with a reading", "imported as stated", Rules{Method: Winners, Count: 1}, 0)
 	add("bonus balls", "", Rules{Method: Drums, Drums: []Drum{{6, Range{1, 49, true}}, {1, Range{0, 9, false}}},
 		Lotto: Lotto{Bonus: 2, System: 12, Stakes: true, Lines: true, Prizes: []string{"6+1", "5+0+B"}}}, 0)
+	strata := []Stratum{{"North", 4}, {"South Bay", 3}, {"Mail", 2}}
+	add("strata", "a manifest", Rules{Method: Sample, Strata: strata, Extensions: []uint64{5, 25}}, 25)
+	add("strata with replacement", "a manifest", Rules{Method: Sample, Strata: strata, Replacement: true, Extensions: []uint64{12}}, 12)
+	add("every item", "weighted", Rules{Method: Sample, Strata: []Stratum{{"", 9}}, Extensions: []uint64{14}}, 14)
+	add("strata of single items", "two", Rules{Method: Sample, Strata: []Stratum{{"Bo", 1}, {"Ann", 1}}}, 0)
 
 	sorted := v.receipt("weighted winners")
 	var tree map[string]any
@@ -316,6 +327,18 @@ func (v *vectors) addBadPlans() {
 	} {
 		add(bad[0], bad[1], "bonus balls", bad[2], bad[3])
 	}
+	for _, bad := range [][3]string{
+		{"a count beside strata", `"strata"`, `"count":9,"strata"`}, {"strata in a raffle", `"sample"`, `"winners"`},
+		{"a stratum twice", `"Mail"`, `"North"`}, {"a stratum within another", `"Mail"`, `"South"`},
+		{"a stratum with no name beside others", `"Mail"`, `""`}, {"a stratum that ends in a space", `"Mail"`, `"Mail "`},
+		{"a stratum with an escape", `"Mail"`, `"\u001b"`}, {"none from a stratum", `"count":2`, `"count":0`},
+		{"over a million from strata", `"count":2`, `"count":999969`}, {"2^64 - 1 from a stratum", `"count":2`, `"count":18446744073709551615`},
+		{"strata of 2^53 - 1 items", `"weight":9000000124`, `"weight":9007199254740991`},
+		{"an extension past the strata", `"weight":9000000124`, `"weight":33`},
+	} {
+		add(bad[0], "invalid", "strata", bad[1], bad[2])
+	}
+	add("strata written as empty", "malformed", "sample", `"count":3`, `"count":3,"strata":[]`)
 	add("an empty lotto", "malformed", "drums", `"drums":[`, `"lotto":{},"drums":[`)
 	add("a raffle with stakes", "invalid", "winners", `"count":3`, `"count":3,"lotto":{"stakes":true}`)
 	add("version 2", "invalid", "winners", `"version":1`, `"version":2`)

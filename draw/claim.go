@@ -28,6 +28,8 @@ type Claim struct {
 	Rules     Rules  // with no title and no prizes, since the chain holds no text
 	Count     uint64 // of the entrants or bets, or 0 if the plan binds no list
 	Weight    uint64
+	// Stratified reports a sample with strata. Only its plan has those, and the Rules have their sum as Count.
+	Stratified bool
 }
 
 // ReadStamp returns the claim that a verified stamp proves, or else [ErrPending], [ErrVoid] or [ErrParts].
@@ -81,7 +83,7 @@ func (p *Plan) claim() *registry.Claim {
 	numbers, _ := p.numbers()
 	c := &registry.Claim{Organiser: r.Organiser, Minute: minute, Wait: uint32(r.Wait), Numbers: numbers, Label: p.label()}
 	if e := p.Entrants; e != nil {
-		c.Root, c.Count, c.Weight = e.Root, uint32(e.Count), e.Weight
+		c.Root, c.Count, c.Weight = e.Root, uint32(e.Count), e.Weight+bit(len(p.Strata) > 0)
 		c.Layout = curve.Hash("draw-layout", str(string(e.Format)), e.options())
 	}
 	return c
@@ -106,7 +108,7 @@ func (r Rules) numbers() (numbers [registry.NumbersSize]byte, _ error) {
 	case Winners:
 		put(r.Count, r.Alternates)
 	case Sample:
-		put(r.Count, bit(r.Replacement), uint64(len(r.Extensions)))
+		put(r.Size(), bit(r.isBounded()), uint64(len(r.Extensions)))
 		put(r.Extensions...)
 	case Bracket:
 		put(r.Seeds)

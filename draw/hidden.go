@@ -72,6 +72,8 @@ func (p *Plan) hide(list *List, hasSalt func(name string) bool) (*HiddenList, er
 func (p *Plan) checkHideable() error {
 	if p.Method != Winners && p.Method != Sample {
 		return errors.New("only a draw of winners or a sample can keep its list hidden")
+	} else if len(p.Strata) > 0 {
+		return errors.New("a sample with strata depends on the names, so it cannot keep its list hidden")
 	}
 	if p.Entrants.Count > maxHidden {
 		return fmt.Errorf("a hidden list holds at most %d entrants", maxHidden)

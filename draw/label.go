@@ -2,6 +2,9 @@ package draw
 
 // Checkers call a claim void if they do not know its numbers, but they take any label. So a rule that came after the
 // first release is in the label, and the numbers stay those that give every release the same balls.
+//
+// The claim of a sample with strata is that of one with replacement, and has one ticket more than its list. So no
+// release finds it too large for its list, and none draws it without the list.
 
 import (
 	"encoding/binary"
@@ -15,18 +18,25 @@ const traitsMark = "traits/1"
 
 // Where each trait begins, in bits.
 const (
-	bonusAt  = 0
-	systemAt = 2
-	stakesAt = 7
-	linesAt  = 8
+	bonusAt       = 0
+	systemAt      = 2
+	stakesAt      = 7
+	linesAt       = 8
+	strataAt      = 9
+	replacementAt = 10 // with strata
 )
+
+func (r Rules) laterOptions() []byte { return append(r.Lotto.options(), r.strataOptions()...) }
 
 func (p *Plan) label() [32]byte {
 	r, l := p.Registration, p.Lotto
-	options := l.options()
+	options := p.laterOptions()
 	label := curve.Hash("draw-label", r.Salt[:], str(r.Name), str(p.Title), options)
 	if options != nil {
 		traits := l.Bonus<<bonusAt | l.System<<systemAt | bit(l.Stakes)<<stakesAt | bit(l.Lines)<<linesAt
+		if len(p.Strata) > 0 {
+			traits |= 1<<strataAt | bit(p.Replacement)<<replacementAt
+		}
 		copy(label[:], binary.BigEndian.AppendUint32([]byte(traitsMark), uint32(traits)))
 	}
 	return label
@@ -39,9 +49,12 @@ func (c *Claim) readTraits(label [32]byte) {
 	}
 	traits := uint64(binary.BigEndian.Uint32(label[len(traitsMark):]))
 	field := func(at, end int) uint64 { return traits % (1 << end) >> at }
+	if field(strataAt, replacementAt) == 1 && c.Rules.Replacement && c.Weight > c.Count {
+		c.Stratified, c.Weight, c.Rules.Replacement = true, c.Weight-1, field(replacementAt, replacementAt+1) == 1
+	}
 	game := c.Rules
 	game.Lotto = Lotto{Bonus: field(bonusAt, systemAt), System: field(systemAt, stakesAt),
-		Stakes: field(stakesAt, linesAt) == 1, Lines: field(linesAt, linesAt+1) == 1}
+		Stakes: field(stakesAt, linesAt) == 1, Lines: field(linesAt, strataAt) == 1}
 	if game.Method == Drums && game.Drums[0].Count > game.Lotto.Bonus {
 		game.Drums = slices.Clone(game.Drums)
 		game.Drums[0].Count -= game.Lotto.Bonus

@@ -8,7 +8,7 @@ import (
 )
 
 // An Outcome is as much of a result as follows from the chain alone. It is empty for a
-// list with weights, since the chain does not say who holds which tickets.
+// list with weights, since the chain does not say who holds which tickets, and for a sample with strata.
 type Outcome struct {
 	// Numbers has each drum's integers. A draw of integers has one drum.
 	Numbers [][]int64 `json:"numbers,omitempty"`
@@ -38,7 +38,7 @@ func (c *Claim) Outcome(randomness beacon.Hash, most int) (o Outcome) {
 			}
 		}
 		o.Numbers, o.Bonus = r.withoutBonus(o.Numbers)
-	case c.Weight != c.Count:
+	case c.Weight != c.Count || c.Stratified:
 	case r.Method == Winners:
 		o.Positions = below.pickInOrder(take(min(r.Count+r.Alternates, c.Count)), c.Count)
 	case r.Replacement:

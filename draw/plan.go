@@ -18,7 +18,7 @@ type Method string
 // The methods, and the [Rules] that each takes.
 const (
 	Winners  Method = "winners"  // Count, and perhaps Alternates
-	Sample   Method = "sample"   // Count, and perhaps Extensions and Replacement
+	Sample   Method = "sample"   // Count or Strata, and perhaps Extensions and Replacement
 	Shuffle  Method = "shuffle"  // none
 	Bracket  Method = "bracket"  // perhaps Seeds
 	Integers Method = "integers" // Count and Range
@@ -46,6 +46,9 @@ type Rules struct {
 	Range      *Range `json:"range,omitempty"`
 	Drums      []Drum `json:"drums,omitempty"`
 	Lotto      Lotto  `json:"lotto,omitzero"`
+
+	// Strata are in place of a sample's Count.
+	Strata []Stratum `json:"strata,omitempty"`
 
 	// Replacement lets a sample have an entrant more than once.
 	Replacement bool `json:"replacement,omitempty"`
@@ -125,6 +128,8 @@ func (p *Plan) checkWith(list *List) error {
 		return &LineError{list.weightedAt, err}
 	case errors.Is(err, errTooFew):
 		return &LineError{list.Line(list.Len() - 1), err}
+	case err == nil && list != nil:
+		_, err = p.Populations(list)
 	}
 	return err
 }
@@ -204,7 +209,7 @@ func (p *Plan) options() (b []byte) {
 	for _, drum := range p.Drums {
 		b = slices.Concat(b, str("drum"), u64(drum.Count), drum.bytes())
 	}
-	return append(b, p.Lotto.options()...)
+	return append(b, p.laterOptions()...)
 }
 
 func (r Range) bytes() []byte {

@@ -14,7 +14,7 @@ import (
 
 var (
 	errTooFew   = errors.New("the list ends too soon")
-	errTooLong  = fmt.Errorf("a sample with replacement has at most %d places", maxRepeating)
+	errTooLong  = fmt.Errorf("a sample with replacement or strata has at most %d places", maxRepeating)
 	errWeighted = errors.New("only a draw of winners or a sample can have weights")
 )
 
@@ -64,9 +64,11 @@ func (p *Plan) checkBets() error {
 // checkFields sees that the plan has what its method takes, and nothing else.
 func (p *Plan) checkFields() error {
 	m := p.Method
-	counted := m == Winners || m == Sample || m == Integers
+	counted := m == Winners || (m == Sample && len(p.Strata) == 0) || m == Integers
 	if !slices.Contains(methods, m) {
 		return fmt.Errorf("there is no method %.40q", m)
+	} else if m == Sample && len(p.Strata) > 0 && p.Count > 0 {
+		return errors.New("a sample with strata has no count but theirs")
 	}
 	for _, field := range []struct {
 		name                 string
@@ -75,6 +77,7 @@ func (p *Plan) checkFields() error {
 		{"a count of 1 or more", p.Count > 0, counted, counted},
 		{"alternates", p.Alternates > 0, false, m == Winners},
 		{"extensions", len(p.Extensions) > 0, false, m == Sample},
+		{"strata", len(p.Strata) > 0, false, m == Sample},
 		{"seeds", p.Seeds > 0, false, m == Bracket},
 		{"a range", p.Range != nil, m == Integers, m == Integers},
 		{"replacement", p.Replacement, false, m == Sample},
@@ -104,7 +107,7 @@ func (p *Plan) checkEntrants() error {
 		return errors.New("the count or weight of its entrants is impossible")
 	case weight != n && p.Method != Winners && p.Method != Sample:
 		return errWeighted
-	case p.Replacement && p.Count > maxRepeating:
+	case p.isBounded() && p.Size() > maxRepeating:
 		return errTooLong
 	case !p.Replacement && p.Count > most:
 		return fmt.Errorf("%w: %d cannot be drawn from %d entrants", errTooFew, p.Count, n)
@@ -115,8 +118,14 @@ func (p *Plan) checkEntrants() error {
 		return fmt.Errorf("%w: a bracket needs two entrants besides its %d seeds, and there are %d in all",
 			errTooFew, p.Seeds, n)
 	}
+	if len(p.Strata) > 0 {
+		return cmp.Or(p.Entrants.check(), p.checkStrata(), p.checkExtensions())
+	}
 	return cmp.Or(p.Entrants.check(), p.checkExtensions())
 }
+
+// isBounded is true of a sample that could be far longer than its list.
+func (r Rules) isBounded() bool { return r.Replacement || len(r.Strata) > 0 }
 
 // FittedTo returns the rules of a raffle with no more places than the list has entrants. Use it unless the ID has been
 // announced: the first release's checkers call a raffle void if it has more.
@@ -133,16 +142,22 @@ func (p *Plan) checkExtensions() error {
 		return fmt.Errorf("a sample has at most %d extensions", maxExtensions)
 	}
 	var previous uint64
+	size, items := p.Size(), p.Entrants.Count
+	if len(p.Strata) > 0 {
+		items = p.Entrants.Weight
+	}
+	if !p.Replacement && p.Method == Sample && size > items {
+		return fmt.Errorf("%w: %d cannot be drawn from %d items", errTooFew, size, items)
+	}
 	for _, extra := range p.Extensions {
 		if extra <= previous {
 			return errors.New("each extension must be at least 1, and larger than the one before")
 		}
-		if p.Replacement && extra > maxRepeating-p.Count {
+		if p.isBounded() && extra > maxRepeating-size {
 			return errTooLong
 		}
-		if !p.Replacement && extra > p.Entrants.Count-p.Count {
-			return fmt.Errorf("%w: %d and %d more cannot be drawn from %d entrants",
-				errTooFew, p.Count, extra, p.Entrants.Count)
+		if !p.Replacement && extra > items-size {
+			return fmt.Errorf("%w: %d and %d more cannot be drawn from %d entrants", errTooFew, size, extra, items)
 		}
 		previous = extra
 	}

@@ -51,6 +51,9 @@ func (p *Plan) CheckList(list *List) error {
 	case list.summary.Weight != p.Entrants.Weight || list.summary.Root != p.Entrants.Root:
 		return invalid("list", errors.New("a name, a weight, another column or the order differs from the plan's list"))
 	}
+	if _, err := p.Populations(list); err != nil {
+		return invalid("list", err)
+	}
 	return nil
 }
 

@@ -186,6 +186,8 @@ func (f *registryFixture) addPlans() {
 		Drums: append(slices.Repeat([]Drum{tiny}, 8), Drum{1, Range{1, 69, true}}, Drum{1, Range{1, 70, true}})}, nil).JSON())
 	add("a lotto with a bonus ball", bonusGame, textList(lottoBets))
 	add("nine numbers and three bonus balls", Rules{Method: Drums, Drums: []Drum{{9, Range{1, 49, true}}, tiny}, Lotto: Lotto{Bonus: 3}}, nil)
+	add("strata of single items", Rules{Method: Sample, Strata: []Stratum{{"", 2}}, Extensions: []uint64{3}}, five)
+	add("strata with replacement", Rules{Method: Sample, Strata: []Stratum{{"Ann", 9}, {"Bo", 2}}, Replacement: true}, table)
 	unfit := f.plan("", sixOf49, 0, nil).claim()
 	copy(unfit.Label[:], traitsMark+"\x00\x00\x00\x05") // a system of one number
 	drawn := must(ParseClaim(f.Chain, unfit.Bytes())).Outcome(beacon.Hash{1}, 20)

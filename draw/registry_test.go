@@ -126,6 +126,9 @@ func TestIDsAndPlansOfTheVectors(t *testing.T) {
 		p := must(ParsePlan([]byte(v.Plan)))
 		claim := must(ParseClaim(f.Chain, v.Claim))
 		claim.Rules.Title, claim.Rules.Lotto.Prizes = p.Title, p.Lotto.Prizes
+		if claim.Stratified && claim.Rules.Count == p.Size() && claim.Weight == p.Entrants.Weight {
+			claim.Rules.Count, claim.Rules.Strata = 0, p.Strata
+		}
 		if p.Hash() != v.PlanHash || claim.Plan != v.PlanHash || !reflect.DeepEqual(claim.Rules, p.Rules) {
 			t.Errorf("%s: the claim says %+v", v.Name, claim)
 		}
@@ -252,6 +255,7 @@ func FuzzClaim(f *testing.F) {
 		if err != nil {
 			return
 		}
+		claim.Rules.Replacement = claim.Rules.Replacement || claim.Stratified // whose own is in the label
 		if numbers := must(claim.Rules.numbers()); !bytes.Equal(numbers[:], data[72:][:registry.NumbersSize]) {
 			t.Errorf("%+v has a second encoding", claim.Rules)
 		}

@@ -55,7 +55,9 @@ func (p *Plan) result(below chooser, l *List, extra uint64) (r Result) {
 		winners := min(p.Count, p.Entrants.Count)
 		r.Winners, r.Alternates = l.names(drawn[:winners]), l.names(drawn[winners:])
 	case Sample:
-		if p.Replacement || p.Entrants.Weight > p.Entrants.Count {
+		if len(p.Strata) > 0 {
+			r.Sample = below.stratified(p, l, extra)
+		} else if p.Replacement || p.Entrants.Weight > p.Entrants.Count {
 			r.Sample = l.names(below.pickWeighted(p.Count+extra, l, p.Replacement))
 		} else {
 			r.Sample = l.names(below.pick(p.Count+extra, p.Entrants.Count))

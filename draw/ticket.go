@@ -175,8 +175,8 @@ var errExtended = errors.New("a ticket has one result, so its sample can have no
 func (p *Plan) checkPart(list *List) error {
 	if len(p.Extensions) > 0 {
 		return errExtended
-	} else if !p.Lotto.IsZero() {
-		return errors.New("a ticket cannot have a lotto's rules; register that draw by itself")
+	} else if p.laterOptions() != nil {
+		return errors.New("a ticket cannot have strata or a lotto's rules; register that draw by itself")
 	} else if list == nil {
 		return p.check()
 	}

@@ -119,7 +119,7 @@ func describePlan(w io.Writer, p *draw.Plan) {
 		fmt.Fprintf(w, "title     %q\n", p.Title)
 	}
 	list := cmp.Or(p.Entrants, new(draw.Summary))
-	describeRules(w, p.Rules, list.Count, list.Weight)
+	describeClaim(w, &draw.Claim{Rules: p.Rules, Count: list.Count, Weight: list.Weight, Stratified: len(p.Strata) > 0})
 	fmt.Fprintf(w, "chain     %v\n", p.Chain)
 	if p.Registration == nil {
 		fmt.Fprintf(w, "round     %d, due at %s\n", p.Round, p.Due)
@@ -142,10 +142,17 @@ func receiptValues(r *draw.Receipt) object {
 	return value
 }
 
-// describeRules also says when no bets are bound, since an ID does not promise that any will be.
 func describeRules(w io.Writer, r draw.Rules, count, weight uint64) {
+	describeClaim(w, &draw.Claim{Rules: r, Count: count, Weight: weight})
+}
+
+// describeClaim also says when no bets are bound, since an ID does not promise that any will be.
+func describeClaim(w io.Writer, c *draw.Claim) {
+	r, count, weight := c.Rules, c.Count, c.Weight
 	method := describeMethod(r)
-	if r.Method == draw.Sample && weight > count {
+	if c.Stratified && len(r.Strata) == 0 {
+		method = strings.Replace(method, ",", ", in the strata that its plan names,", 1)
+	} else if r.Method == draw.Sample && weight > count && !c.Stratified {
 		method = strings.Replace(method, ",", ", by weight,", 1)
 	}
 	fmt.Fprintf(w, "method    %s\n", method)
@@ -154,6 +161,8 @@ func describeRules(w io.Writer, r draw.Rules, count, weight uint64) {
 		fmt.Fprintln(w, "bets      none are bound, so nothing shows which tickets were sold")
 	case drawsNumbers(r.Method):
 		fmt.Fprintf(w, "bets      %d are bound by the plan\n", count)
+	case c.Stratified:
+		fmt.Fprintf(w, "entrants  %d, with %d items in all\n", count, weight)
 	case weight == count:
 		fmt.Fprintf(w, "entrants  %d, with equal chances\n", count)
 	default:
@@ -187,7 +196,16 @@ func describeMethod(r draw.Rules) string {
 }
 
 func describeSample(r draw.Rules) string {
-	text := fmt.Sprintf("a sample of %d", r.Count)
+	text := fmt.Sprintf("a sample of %d", r.Size())
+	var strata []string
+	for _, s := range r.Strata {
+		strata = append(strata, fmt.Sprintf("%d of %q", s.Count, s.Name))
+	}
+	if len(strata) > 0 && r.Strata[0].Name == "" {
+		text += " single items"
+	} else if len(strata) > 0 {
+		text += " single items (" + strings.Join(strata, "; ") + ")"
+	}
 	if r.Replacement {
 		text += ", with replacement"
 	}
@@ -234,6 +252,17 @@ func describeList(w io.Writer, p *draw.Plan, list *draw.List) {
 	}
 	if list.LooksLikeTable() {
 		fmt.Fprintln(w, "note      the list looks like a table, but each whole line is read as a name with one ticket")
+	}
+}
+
+// describeStrata lets a reviewer compare each stratum with the counts that it should have.
+func describeStrata(w io.Writer, p *draw.Plan, list *draw.List) {
+	if list == nil {
+		return
+	}
+	populations, _ := p.Populations(list) // the list has been checked
+	for i, all := range populations {
+		fmt.Fprintf(w, "stratum   %q has %d items in %d rows\n", p.Strata[i].Name, all.Items, all.Entries)
 	}
 }
 

@@ -23,23 +23,23 @@ import (
 
 type commitFlags struct {
 	servers
-	given        func(flag string) bool
-	list         listFlags
-	plain        []byte // the plain list, if the organiser's file is not one
-	rules        draw.Rules
-	drums        []string
-	span         draw.Range
-	extensions   []uint
-	key, name    string
-	closes       string
-	in, at       string
-	out          string
-	announced    string
-	toPublish    bool // the organiser has been told that there is still time to publish the ID
-	unregistered bool
-	dryRun, yes  bool
-	round        uint64
-	lastFault    atomic.Pointer[client.ServerError]
+	given         func(flag string) bool
+	list          listFlags
+	plain         []byte // the plain list, if the organiser's file is not one
+	rules         draw.Rules
+	drums, strata []string
+	span          draw.Range
+	extensions    []uint
+	key, name     string
+	closes        string
+	in, at        string
+	out           string
+	announced     string
+	toPublish     bool // the organiser has been told that there is still time to publish the ID
+	unregistered  bool
+	dryRun, yes   bool
+	round         uint64
+	lastFault     atomic.Pointer[client.ServerError]
 }
 
 func drawCommitCommand() *cobra.Command {
@@ -97,6 +97,9 @@ func (f *commitFlags) addFlags(cmd *cobra.Command) {
 	flags.Uint64Var(&f.rules.Count, "winners", 0, "draw `N` winners")
 	flags.Uint64Var(&f.rules.Alternates, "alternates", 0, "  and then `N` ranked alternates")
 	flags.Uint64Var(&f.rules.Count, "sample", 0, "draw a sample of `N`")
+	flags.Bool("each-ticket", false, "  of single tickets, such as the ballots of a manifest's batches")
+	flags.StringArrayVar(&f.strata, "stratum", nil,
+		"or of so many tickets from the names that begin so, as in `NAME=N`; repeat it for each stratum")
 	flags.UintSliceVar(&f.extensions, "extensions", nil,
 		"  which \"run --extend\" may lengthen by one of these `NUMBERS`, such as 30,80")
 	flags.BoolVar(&f.rules.Replacement, "with-replacement", false, "  in which an entrant may come up again")
@@ -201,6 +204,7 @@ func (f *commitFlags) write(plan *draw.Plan) error {
 
 func (f *commitFlags) describeNewPlan(w io.Writer, plan *draw.Plan, list *draw.List) {
 	describePlan(w, plan)
+	describeStrata(w, plan, list)
 	if f.plain != nil {
 		fmt.Fprintf(w, "binds     the plain list %s; keep it, and publish it unless it is private\n", f.plainPath(plan))
 	} else if list != nil {

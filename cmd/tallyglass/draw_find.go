@@ -109,6 +109,9 @@ func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) 
 		if draw.IsLate(c.Chain(), stamp) {
 			origin.values["late"] = true
 		}
+		if claim.Stratified {
+			origin.values["stratified"] = true
+		}
 		if round != nil {
 			origin.values["outcome"] = claim.Outcome(round.Randomness, most)
 		}
@@ -117,12 +120,15 @@ func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) 
 	fmt.Fprintf(w, "status    %s%s\n", status, remark)
 	describeID(w, id)
 	fmt.Fprintf(w, "organiser %v\nplan      %v\n", claim.Organiser, claim.Plan)
-	describeRules(w, claim.Rules, claim.Count, claim.Weight)
+	describeClaim(w, claim)
 	describeRound(w, c.Chain(), stamp.Round)
 	describeLate(w, c.Chain(), stamp)
 	fmt.Fprintf(w, "chain     %v\n%v\n%s\n", c.Chain().Hash(), origin, readersRule)
 	if round == nil {
 		return failure
+	} else if claim.Stratified {
+		_, err = fmt.Fprintln(w, `The strata are only in the plan, so "draw run" needs that and the list to name the sample.`)
+		return err
 	} else if claim.Weight != claim.Count {
 		_, err = fmt.Fprintln(w, `Who holds which tickets is only in the list, so "draw run" needs that to name the winners.`)
 		return err

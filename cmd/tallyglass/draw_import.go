@@ -110,7 +110,8 @@ func (f *importFlags) run(ctx context.Context, stdout, stderr io.Writer) error {
 	case len(r.Doubts) > 0:
 		err = refuseDoubts(stderr, f.list.path, r.Doubts)
 	case f.eachTicket && r.Weight() > maxNumbered:
-		err = fmt.Errorf("--each-ticket numbers at most %d tickets, and the list has %d", maxNumbered, r.Weight())
+		err = fmt.Errorf("--each-ticket numbers at most %d tickets, and the list has %d; "+
+			`give that flag and this file to "draw commit" instead`, maxNumbered, r.Weight())
 	case f.out != "":
 		err = saveList(f.out, f.plain(r))
 	case !f.asJSON:

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	_ "time/tzdata" // for --at, on a machine that has no zone files
 
 	"github.com/spf13/pflag"
 
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/draw/importer"
 )
 
 // This file turns the flags of "draw commit" into the method of a plan.
@@ -31,11 +33,14 @@ func (f *commitFlags) oneOf(names ...string) (chosen string, err error) {
 }
 
 func (f *commitFlags) chooseMethod() error {
-	method, err := f.oneOf("winners", "sample", "shuffle", "bracket", "integers", "drum")
+	method, err := f.oneOf("winners", "sample", "stratum", "shuffle", "bracket", "integers", "drum")
 	if err != nil {
 		return err
 	}
 	f.rules.Method = draw.Method(method)
+	if err := f.chooseStrata(); err != nil {
+		return err
+	}
 	for _, extra := range f.extensions {
 		f.rules.Extensions = append(f.rules.Extensions, uint64(extra))
 	}
@@ -66,6 +71,24 @@ func (f *commitFlags) chooseMethod() error {
 		return fmt.Errorf("--%s goes only with --entrants", answerFlags[layout])
 	}
 	return checkGame(f.rules)
+}
+
+func (f *commitFlags) chooseStrata() error {
+	for _, text := range f.strata {
+		at := strings.LastIndexByte(text, '=')
+		count, err := strconv.ParseUint(strings.TrimSpace(text[at+1:]), 10, 64)
+		if at < 0 || err != nil {
+			return fmt.Errorf(`write a --stratum as its name and how many to draw, such as "North=20", not %q`, text)
+		}
+		f.rules.Method = draw.Sample
+		f.rules.Strata = append(f.rules.Strata, draw.Stratum{Name: importer.Tidy(text[:at]), Count: count})
+	}
+	if f.given("each-ticket") && f.rules.Method != draw.Sample {
+		return errors.New("--each-ticket goes only with --sample")
+	} else if f.given("each-ticket") && f.given("sample") {
+		f.rules.Count, f.rules.Strata = 0, []draw.Stratum{{Count: f.rules.Count}}
+	}
+	return nil
 }
 
 func addLottoFlags(flags *pflag.FlagSet, l *draw.Lotto) {

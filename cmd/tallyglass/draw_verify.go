@@ -173,6 +173,7 @@ func (f *drawVerifyFlags) describeReceipt(w io.Writer, r *draw.Receipt, list *dr
 	} else {
 		describeList(w, r.Plan, list)
 	}
+	describeStrata(w, r.Plan, list)
 	describeSeeds(w, int(r.Plan.Seeds), list.Name)
 	switch {
 	case r.Plan.Entrants == nil:

@@ -93,7 +93,8 @@ func TestDrawsOfEntrantsGiveWhatTheLibraryDoes(t *testing.T) {
 		}{
 			{object{"method": "winners", "count": 2, "alternates": 1}, []uint64{1, 2, 3, 4, 5, 6}, 0},
 			{object{"method": "sample", "count": 2, "extensions": []int{3}, "round": 200}, nil, 3},
-			{object{"method": "bracket", "seeds": 2, "round": 220}, nil, 0},
+			{object{"method": "sample", "strata": []object{{"name": "", "count": 9}}}, []uint64{9e6, 2, 3, 4, 5, 6}, 0},
+			{object{"method": "bracket", "seeds": 2, "round": 600}, nil, 0},
 		} {
 			list := object{"names": names, "weights": test.weights}
 			made := c.want(200, "/draw/plan", with(test.rules, list))

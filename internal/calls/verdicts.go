@@ -52,7 +52,7 @@ func (s *Server) findDraw(ctx context.Context, r lookUpRequest) (any, error) {
 	}
 	maps.Copy(answer, map[string]any{"organiser": claim.Organiser, "plan_hash": claim.Plan, "rules": claim.Rules,
 		"count": claim.Count, "weight": claim.Weight, "round": stamp.Round, "due": dueOf(chain, stamp.Round),
-		"late": draw.IsLate(chain, stamp)})
+		"stratified": claim.Stratified, "late": draw.IsLate(chain, stamp)})
 	round, err := s.client.Get(ctx, stamp.Round)
 	if errors.Is(err, client.ErrNotYet) || errors.Is(err, client.ErrOverdue) {
 		return answer, nil

@@ -154,12 +154,27 @@ test("commit makes the plans of the vectors", () => {
       extensions = [],
       drums,
       lotto,
+      strata,
       replacement = false,
     } = plan;
     const entrants = c.list && new draw.List(fileOf(named("lists", c.list)), plan.entrants);
     const made = draw.commit(
       chain,
-      { title, round, method, count, alternates, seeds, range, extensions, entrants, drums, lotto, replacement },
+      {
+        title,
+        round,
+        method,
+        count,
+        alternates,
+        seeds,
+        range,
+        extensions,
+        entrants,
+        drums,
+        lotto,
+        strata,
+        replacement,
+      },
       { now: 0 },
     );
     assert.equal(draw.planHash(made), plan_hash);

@@ -89,6 +89,8 @@ export async function find(client: Client, id: string, options: CallOptions = {}
   }
 }
 
+export const NEEDS_PLAN = "the draw has strata, which only its plan or its receipt names, so add one of those";
+
 /** A table with many columns can be read in more ways than are worth trying. These take about a second. */
 const MOST_LAYOUTS = 100_000;
 
@@ -122,7 +124,9 @@ function* layoutsOf(file: string | Uint8Array): Generator<Layout> {
  * Reads a list, and checks that it is a claim's, for a reader who lacks the plan. A claim has only a hash of the layout,
  * so this tries those that the file allows. If none has that hash it fails as `unknown`, and checkList needs the plan.
  */
-export function findList({ layout: wanted, count, weight, root }: Claim, file: string | Uint8Array): List {
+export function findList(claim: Claim, file: string | Uint8Array): List {
+  const { layout: wanted, count, weight, root } = claim;
+  if (rulesOf(claim).stratified) throw unknown(NEEDS_PLAN);
   let tried = 0;
   for (const layout of layoutsOf(file)) {
     if (toHex(layoutHash(layout)) === wanted) return checkList({ entrants: { ...layout, count, weight, root } }, file);

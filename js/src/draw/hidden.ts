@@ -43,7 +43,8 @@ const PARTS = ["winners", "alternates", "sample"] as const;
 const hideName = (salt: string, name: string) => toHex(hash("name", fromHex(salt), str(name)));
 const isNamed = (entry: HiddenEntry, name: string) => !!entry.salt && hideName(entry.salt, name) === entry.hash;
 
-function checkHideable({ method, entrants }: Plan): void {
+function checkHideable({ method, entrants, strata }: Plan): void {
+  check(!strata, "a sample with strata depends on the names, so it cannot keep its list hidden");
   check(method === "winners" || method === "sample", "only a draw of winners or a sample can keep its list hidden");
   check(entrants!.count <= 1_000_000, "a hidden list holds at most 1,000,000 entrants");
 }

@@ -40,4 +40,5 @@ export {
   UnprovenError,
   verifyReceipt,
 } from "./receipt.js";
+export type { Stratum } from "./strata.js";
 export { parseDelay, parseTime } from "./time.js";

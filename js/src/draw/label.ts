@@ -1,24 +1,29 @@
 // A claim's label. Checkers call a claim void if they do not know its numbers, but they take any label. So a rule that
 // came after the first release is here, and the numbers stay those that give every release the same balls.
+//
+// The claim of a sample with strata is that of one with replacement, and has one ticket more than its list. So no
+// release finds it too large for its list, and none draws it without the list.
 import { concat, fromHex, hash, toHex, u32, utf8 } from "../bytes.js";
 import { hasCode } from "../errors.js";
 import { checkLotto, lottoOptions } from "./lotto.js";
 import { type Plan, type Rules, withoutDefaults } from "./plan.js";
+import { strataOptions } from "./strata.js";
 import { str } from "./text.js";
 
 /** It begins a label that has traits, which are the four bytes after it. */
 const MARK = "traits/1";
 
 /** Where each trait begins, in bits. */
-const [BONUS, SYSTEM, STAKES, LINES] = [0, 2, 7, 8];
+const [BONUS, SYSTEM, STAKES, LINES, STRATA, REPLACEMENT] = [0, 2, 7, 8, 9, 10];
 
-export function labelOf({ title, registration, lotto }: Plan): Uint8Array {
+export function labelOf({ title, registration, lotto, strata, replacement = false }: Plan): Uint8Array {
   const { salt, name } = registration!;
-  const options = lotto ? lottoOptions(lotto) : [];
+  const options = [...(lotto ? lottoOptions(lotto) : []), ...strataOptions(strata)];
   const label = hash("draw-label", fromHex(salt), str(name), str(title), ...options);
   if (options.length === 0) return label;
   const { bonus = 0, system = 0, stakes = false, lines = false } = lotto ?? {};
-  label.set(concat(utf8(MARK), u32((bonus << BONUS) | (system << SYSTEM) | (+stakes << STAKES) | (+lines << LINES))));
+  const game = (bonus << BONUS) | (system << SYSTEM) | (+stakes << STAKES) | (+lines << LINES);
+  label.set(concat(utf8(MARK), u32(strata ? (1 << STRATA) | (+replacement << REPLACEMENT) : game)));
   return label;
 }
 
@@ -27,8 +32,13 @@ export function withTraits(rules: Rules, label: string): Rules {
   if (!label.startsWith(toHex(utf8(MARK)))) return rules;
   const traits = parseInt(label.slice(16, 24), 16);
   const field = (at: number, end: number) => (traits % 2 ** end) >>> at;
+  const { entrants: list } = rules;
+  if (field(STRATA, REPLACEMENT) && rules.replacement && list!.weight > list!.count) {
+    const [entrants, replacement] = [{ ...list!, weight: list!.weight - 1 }, !!field(REPLACEMENT, REPLACEMENT + 1)];
+    return withoutDefaults({ ...rules, entrants, replacement, stratified: true }) as Rules;
+  }
   const [bonus, system] = [field(BONUS, SYSTEM), field(SYSTEM, STAKES)];
-  const lotto = withoutDefaults({ bonus, system, stakes: !!field(STAKES, LINES), lines: !!field(LINES, LINES + 1) });
+  const lotto = withoutDefaults({ bonus, system, stakes: !!field(STAKES, LINES), lines: !!field(LINES, STRATA) });
   if (!rules.drums || rules.drums[0].count <= bonus || Object.keys(lotto).length === 0) return rules;
   const drums = rules.drums.map((drum, i) => (i > 0 ? drum : { ...drum, count: drum.count - bonus }));
   try {

@@ -3,6 +3,7 @@ import { fromHex, hash } from "../bytes.js";
 import type { List } from "./list.js";
 import { ballsOf, takeBonus } from "./lotto.js";
 import type { Range, Rules } from "./plan.js";
+import { stratified } from "./strata.js";
 import { Stream } from "./stream.js";
 
 /** A first-round match. null is a bye. */
@@ -22,7 +23,7 @@ export interface Result {
   readonly bonus?: readonly number[];
 }
 
-/** As much of a result as needs no list. It is empty if the entrants have weights. */
+/** As much of a result as needs no list. It is empty if the entrants have weights or strata. */
 export interface Outcome {
   /** Each drum's numbers. A draw of integers has one drum. */
   readonly numbers?: readonly (readonly number[])[];
@@ -35,7 +36,7 @@ export interface Outcome {
 }
 
 /** What the methods need of a list. */
-type Entries = Pick<List, "count" | "weight" | "nameAt" | "weightAt">;
+export type Entries = Pick<List, "count" | "weight" | "nameAt" | "weightAt">;
 
 export const seedOf = (planHash: string, randomness: string) => hash("draw", fromHex(planHash), fromHex(randomness));
 
@@ -59,7 +60,7 @@ export function outcomeOf(rules: Rules, planHash: string, randomness: string, mo
     return { numbers, ...takeBonus(rules, numbers), ...(left < 0 && { more: true }) };
   }
   const { count: n, weight } = entrants!;
-  if (weight > n) return {};
+  if (weight > n || rules.stratified) return {};
   const total = method === "winners" ? Math.min(count + alternates, n) : count || n - seeds;
   const shown = Math.min(total, most);
   let positions: number[];
@@ -91,6 +92,7 @@ export function applyMethod(plan: Rules, stream: Stream, list: Entries | undefin
   const named = (positions: number[]) => positions.map((position) => list.nameAt(position));
   switch (plan.method) {
     case "sample":
+      if (plan.strata) return { sample: stratified(plan, stream, list, extra) };
       if (plan.replacement || list.weight > list.count) {
         return { sample: named(byWeight(stream, list, count + extra, plan.replacement)) };
       }

@@ -3,6 +3,7 @@ import { check } from "../errors.js";
 import { NUMBERS_SIZE } from "../registry/claim.js";
 import { ballsOf } from "./lotto.js";
 import type { Drum, Rules } from "./plan.js";
+import { sizeOf } from "./strata.js";
 
 /** A method's code is its place here, from 1. */
 const METHODS = ["winners", "sample", "shuffle", "bracket", "integers", "drums"];
@@ -19,7 +20,7 @@ function fieldsOf(rules: Rules): (number | bigint | boolean)[] {
     case "winners":
       return [count, alternates];
     case "sample":
-      return [count, replacement, extensions.length, ...extensions];
+      return [sizeOf(rules), replacement || !!rules.strata, extensions.length, ...extensions];
     case "bracket":
       return [seeds];
     case "integers":

@@ -10,6 +10,7 @@ import { checkLayout, type Layout } from "./layout.js";
 import type { List } from "./list.js";
 import { ballsOf, checkLotto, lottoOptions, type LottoRules } from "./lotto.js";
 import { encodeNumbers } from "./numbers.js";
+import { checkStrata, sizeOf, strataOptions, type Stratum, urnsOf } from "./strata.js";
 import { MAX, MAX_ENTRANTS, str, unprintable } from "./text.js";
 
 /** What is to be drawn, and from how many. A claim says this much, and no more. */
@@ -26,12 +27,16 @@ export interface Rules {
   readonly drums?: readonly Drum[];
   /** A claim has all of it but the prizes. */
   readonly lotto?: LottoRules;
+  /** In place of a sample's count. */
+  readonly strata?: readonly Stratum[];
+  /** A claim has this in place of the strata, and their sum as its count. Only the plan can then give the result. */
+  readonly stratified?: true;
   /** Whether a sample may have an entrant more than once. */
   readonly replacement?: boolean;
 }
 
 /** What is to be drawn, from whom, and when. It has a registration, or else a round and its due time. */
-export interface Plan extends Rules {
+export interface Plan extends Omit<Rules, "stratified"> {
   readonly version: number;
   readonly title: string;
   readonly chain: string;
@@ -108,6 +113,7 @@ const OPTIONAL = [
   "drums",
   "lotto",
   "replacement",
+  "strata",
 ] as const;
 type Optional = (typeof OPTIONAL)[number];
 
@@ -152,13 +158,16 @@ export const planShape = object<Plan>(
     range: object<Range>({ min: signed, max: signed, distinct: boolean }),
     drums: filled(object<Drum>({ count: int, min: signed, max: signed, distinct: boolean })),
     lotto: lottoShape,
+    strata: filled(object<Stratum>({ name: string, count: int })),
     replacement: given(boolean),
     registration: object<Registration>({ organiser: hex(32), name: string, salt: hex(32), closes: string, wait: int }),
   },
   [...OPTIONAL, "round", "due", "registration"],
 );
 
-const METHODS = new Map<string, { needs: Optional[]; may?: Optional[] }>([
+type Fields = { needs: Optional[]; may?: Optional[] };
+
+const METHODS = new Map<string, Fields>([
   ["winners", { needs: ["entrants", "count"], may: ["alternates"] }],
   ["sample", { needs: ["entrants", "count"], may: ["extensions", "replacement"] }],
   ["shuffle", { needs: ["entrants"] }],
@@ -166,6 +175,8 @@ const METHODS = new Map<string, { needs: Optional[]; may?: Optional[] }>([
   ["integers", { needs: ["range", "count"] }],
   ["drums", { needs: ["drums"], may: ["lotto"] }],
 ]);
+
+const WITH_STRATA: Fields = { needs: ["entrants", "strata"], may: ["extensions", "replacement"] };
 
 const isTime = (text: string) => /^\d{4}-/.test(text) && new Date(text).toJSON() === text;
 
@@ -200,8 +211,8 @@ function checkRegistration({ name, closes, wait }: Registration): void {
 }
 
 export function checkRules(rules: Rules, { registered }: { registered: boolean }): void {
-  const { method, count = 0, alternates = 0, seeds = 0, extensions = [], entrants, range, drums = [] } = rules;
-  const fields = METHODS.get(method);
+  const { method, alternates = 0, seeds = 0, extensions = [], entrants, range, drums = [], strata } = rules;
+  const [count, fields] = [sizeOf(rules), strata && method === "sample" ? WITH_STRATA : METHODS.get(method)];
   check(fields, `the method ${quote(method)} is unknown`);
   const may = [...(fields.may ?? []), ...(registered && drawsNumbers(rules) ? ["entrants"] : [])];
   for (const field of OPTIONAL) {
@@ -210,7 +221,10 @@ export function checkRules(rules: Rules, { registered }: { registered: boolean }
   }
   if (entrants) {
     const { count: n, weight } = entrants;
-    const [most, source] = rules.replacement ? [1_000_000, "with replacement"] : [n, `from ${n} entrants`];
+    const items = strata ? Math.min(weight, 1_000_000) : n;
+    const whence = strata ? `from ${weight} items, with strata` : `from ${n} entrants`;
+    const [most, source] = rules.replacement ? [1_000_000, "with replacement"] : [items, whence];
+    if (strata) checkStrata(strata, weight);
     check(n >= 1 && n <= MAX_ENTRANTS && n <= weight && weight <= MAX, "no list has the plan's count and weight");
     check(method === "winners" || method === "sample" || weight === n, `the method ${method} takes no weights`);
     // An ID may be announced before any ticket is sold, so its raffle draws as many as there are.
@@ -257,7 +271,8 @@ export function claimBytes(plan: Plan): Uint8Array {
   const label = labelOf(plan);
   const terms = [fromHex(organiser), u32(Date.parse(closes) / MINUTE), u32(wait), label, encodeNumbers(plan)];
   if (!entrants) return concat(...terms, new Uint8Array(32 + 32 + 4 + 8));
-  return concat(...terms, fromHex(entrants.root), layoutHash(entrants), u32(entrants.count), u64(entrants.weight));
+  const weight = entrants.weight + +!!plan.strata;
+  return concat(...terms, fromHex(entrants.root), layoutHash(entrants), u32(entrants.count), u64(weight));
 }
 
 export const layoutHash = (layout: Layout) => hash("draw-layout", str(layout.format), ...layoutOptions(layout).flat());
@@ -297,12 +312,13 @@ function layoutOptions(layout: Layout): Uint8Array[][] {
 }
 
 /** The fields that count towards the hash only if a plan has them. */
-function optionsOf({ entrants, replacement, drums = [], lotto }: Plan): Uint8Array[][] {
+function optionsOf({ entrants, replacement, drums = [], lotto, strata }: Plan): Uint8Array[][] {
   return [
     ...(entrants ? layoutOptions(entrants) : []),
     replacement ? [str("replacement")] : [],
     ...drums.map((drum) => [str("drum"), u64(drum.count), ...rangeBytes(drum)]),
     lotto ? lottoOptions(lotto) : [],
+    strataOptions(strata),
   ];
 }
 
@@ -310,6 +326,13 @@ function optionsOf({ entrants, replacement, drums = [], lotto }: Plan): Uint8Arr
 export type Draw = { title?: string } & (
   | { method: "winners"; entrants: List; count: number; alternates?: number }
   | { method: "sample"; entrants: List; count: number; extensions?: readonly number[]; replacement?: boolean }
+  | {
+      method: "sample";
+      entrants: List;
+      strata: readonly Stratum[];
+      extensions?: readonly number[];
+      replacement?: boolean;
+    }
   | { method: "shuffle"; entrants: List }
   | { method: "bracket"; entrants: List; seeds?: number }
   | { method: "integers"; count: number; range: { min: number; max: number; distinct?: boolean }; bets?: List }
@@ -334,7 +357,9 @@ export function makePlan(chain: Chain, draw: Draw, when: Pick<Plan, "round" | "d
     lotto: Object.values(game).some(Boolean) ? game : undefined,
     ...when,
   };
-  return parsePlan(JSON.stringify(plan));
+  const made = parsePlan(JSON.stringify(plan));
+  if (made.strata) urnsOf(made, entrants!); // which refuses a list that does not fit them
+  return made;
 }
 
 /**

@@ -35,6 +35,7 @@ import {
   planHash,
   planShape,
 } from "./plan.js";
+import { urnsOf } from "./strata.js";
 
 /** A draw and all that is needed to check it, but for the list. JSON.stringify gives its file. */
 export interface Receipt {
@@ -176,7 +177,8 @@ function checkRound(plan: Plan, stamp: Stamp | undefined, round: Round, extra: n
 }
 
 /** Reads a list, and checks that it is the one that a plan was made for. */
-export function checkList({ entrants: planned }: Pick<Plan, "entrants">, entrants: Entrants): List {
+export function checkList(plan: Pick<Plan, "entrants" | "strata" | "replacement">, entrants: Entrants): List {
+  const planned = plan.entrants;
   check(planned, "the plan has no list");
   const list = entrants instanceof List ? entrants : new List(entrants, planned);
   check(list.format === planned.format, `the list was read as ${list.format}, and the plan's is ${planned.format}`);
@@ -187,6 +189,7 @@ export function checkList({ entrants: planned }: Pick<Plan, "entrants">, entrant
     list.root === planned.root,
     "the list is not the plan's: a name, a weight, another column or the order differs",
   );
+  urnsOf(plan, list); // which refuses a list that does not fit the strata
   return list;
 }
 

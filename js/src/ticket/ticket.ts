@@ -58,9 +58,9 @@ function asRegistered(plan: TicketPlan, chain: string, salt: string): Plan {
   return { ...plan, version: 1, chain, registration };
 }
 
-function checkOneResult({ extensions, lotto }: TicketPlan): void {
+function checkOneResult({ extensions, lotto, strata }: TicketPlan): void {
   check(!extensions, "a ticket has one result, so its sample can have no extensions");
-  check(!lotto, "a ticket cannot have a lotto's rules; register that draw by itself");
+  check(!lotto && !strata, "a ticket cannot have strata or a lotto's rules; register that draw by itself");
 }
 
 /** Checks what an organiser has chosen. */

@@ -19,7 +19,9 @@ function drawnAs(places: Place[]): string {
 export function fate({ rules }: Report, { weight, places, wins }: Hit): Child[] {
   const { method, entrants } = rules!;
   const hasTickets = method === "winners" || entrants!.weight > entrants!.count;
-  const tickets = hasTickets ? `, with ${number(weight)} of the ${counted(entrants!.weight, "ticket")}` : "";
+  const tickets = hasTickets
+    ? `, with ${number(weight)} of the ${counted(entrants!.weight, rules!.strata ? "item" : "ticket")}`
+    : "";
   if (wins?.[0].marked) return [` is on the list, and has ${fared(rules!, wins)}`];
   if (wins) return [" is on the list, but does not fit the game, so compare it with the numbers yourself."];
   if (!places || hasBets(rules!)) return [` is on the list${tickets}.`];

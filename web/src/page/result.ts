@@ -1,5 +1,6 @@
 // A verified result.
 import type { Match } from "../../../js/src/draw/index.js";
+import { sizeOf } from "../../../js/src/draw/strata.js";
 import type { Report } from "../worker/report.js";
 import { bracketOf, MOST_DRAWN } from "./bracket.js";
 import { type Child, el, facts, name, scrolling } from "./dom.js";
@@ -31,7 +32,7 @@ export function partsOf({ rules, result, extra = 0 }: Report): Part[] {
     ...part("First-round matches", "ol.ranked", result.bracket, 2 ** (31 - Math.clz32(all - 1))),
     ...part(count === 1 ? "Winner" : "Winners", "ol.ranked.winners", result.winners, Math.min(count, all)),
     ...part("Alternates, in order", "ol.ranked", result.alternates, Math.min(alternates, all - count)),
-    ...part("Sample", "ol.ranked", result.sample, count + extra),
+    ...part("Sample", "ol.ranked", result.sample, sizeOf(rules) + extra),
     ...part("Order", "ol.ranked", result.order, all),
     ...part("Numbers, in the order drawn", "ol.numbers", result.integers, count),
     // A draw by the ID alone stops after so many numbers, and may not reach the last drums.

@@ -1,4 +1,5 @@
 import type { Drum, LottoRules, Rules } from "../../../js/src/draw/index.js";
+import { sizeOf } from "../../../js/src/draw/strata.js";
 import type { PrizeClass, Win } from "../../../js/src/importer/index.js";
 
 export const number = (n: number) => n.toLocaleString("en");
@@ -38,10 +39,9 @@ function describeLotto({ bonus, system, stakes, lines, prizes }: LottoRules = {}
   return parts.map((part) => (part ? `. ${part}` : "")).join("");
 }
 
-export function describe(
-  { method, count = 0, alternates, seeds, extensions, entrants, range, drums, lotto, replacement }: Rules,
-  extra = 0,
-): string {
+export function describe(rules: Rules, extra = 0): string {
+  const { method, alternates, seeds, extensions, entrants, range, drums, lotto, replacement, strata } = rules;
+  const count = sizeOf(rules);
   if (!entrants || range || drums) {
     const numbers = ({ count, distinct, min, max }: Drum) =>
       `${counted(count, distinct && count > 1 ? "different number" : "number")} from ${min} to ${max}`;
@@ -54,6 +54,12 @@ export function describe(
     case "sample": {
       const allowed = extensions ? `may be extended by ${extensions.map(number).join(" or ")}` : "cannot be extended";
       const used = extra ? `. It was extended by ${number(extra)}` : "";
+      if (strata || rules.stratified) {
+        const parts = strata?.map(({ name, count }) => `${number(count)} from “${name}”`).join(", ");
+        const within = !strata ? ", in the strata that its plan names" : strata[0].name && ` (${parts})`;
+        const items = `${counted(entrants.weight, "item")} in ${counted(entrants.count, "row")}`;
+        return `A sample of ${number(count)} from ${items}${within}${replacement ? ", with replacement" : ""}, which ${allowed}${used}`;
+      }
       const how = `${tickets && ", by weight"}${replacement ? ", with replacement" : ""}`;
       return `A sample of ${number(count)} from ${all}${how}, which ${allowed}${used}`;
     }

@@ -1,12 +1,13 @@
 // The draw behind an ID: what the chain holds for it at once, and its result when its round has come. The ID decides
 // the result. A link or a file can only add the title and the names, or be refused.
 import { concat, toHex, utf8 } from "../../../js/src/bytes.js";
+import { NEEDS_PLAN } from "../../../js/src/draw/find.js";
 import { drawPositions } from "../../../js/src/draw/hidden.js";
 import * as draw from "../../../js/src/draw/index.js";
 import { resultOf } from "../../../js/src/draw/methods.js";
 import { claimBytes, drawsNumbers } from "../../../js/src/draw/plan.js";
 import { proofOf } from "../../../js/src/draw/receipt.js";
-import { check } from "../../../js/src/errors.js";
+import { check, unknown } from "../../../js/src/errors.js";
 import { type Chain, Client, type Round, type Stamp, type Waiting } from "../../../js/src/index.js";
 import { parse, unparse } from "../../../js/src/json.js";
 import { isLate } from "./clock.js";
@@ -171,7 +172,10 @@ export async function followDraw(url: string, known: Known, id: string, fragment
     }));
     const answer = (report.answer = draw.answerOf(chain, stamp));
     if (answer.status !== "registered") return report;
-    Object.assign(report, { rules: answer.rules, hash: answer.plan, round: answer.round, due: +answer.due });
+    // The ID fixes these too, but only the plan spells them out.
+    const { lotto = answer.rules.lotto, strata } = report.plan ?? {};
+    const rules = { ...answer.rules, ...(lotto && { lotto }), ...(strata && { strata }) };
+    Object.assign(report, { rules, hash: answer.plan, round: answer.round, due: +answer.due });
     report.late = await isLate(client, answer.stamp);
 
     step = "list";
@@ -179,6 +183,7 @@ export async function followDraw(url: string, known: Known, id: string, fragment
     each(documentsIn(given.pieces), ({ standing }) =>
       check(standing.plan === answer.plan, "its plan has other entrants than the one that was registered for this ID"),
     );
+    if (rules.stratified && !strata && ofKind(given.pieces, "list").length > 0) throw unknown(NEEDS_PLAN);
     await takeLists(report, given.pieces);
     verified.file = ofKind(given.pieces, report.hidden ? "proofs" : "list").at(-1)?.bytes;
 

@@ -25,13 +25,19 @@ export type Hits = { hits: Hit[]; others: number };
 
 const MOST_HITS = 5;
 
+/** A sample with strata names single items, such as "North #17", if its entrants have several. */
+function entrantIn(drawn: string, rules?: draw.Rules): string {
+  const isNumbered = rules?.strata && rules.entrants!.weight > rules.entrants!.count;
+  return isNumbered ? drawn.slice(0, drawn.lastIndexOf(" #")) : drawn;
+}
+
 /** `listedAs` is what the result calls the entrant. */
-function placesOf(listedAs: string): Place[] | undefined {
+function placesOf(listedAs: string, rules?: draw.Rules): Place[] | undefined {
   const { result, partial } = verified;
   if (!result) return undefined;
   const places: Place[] = [];
   for (const part of ["winners", "alternates", "sample", "order"] as const) {
-    result[part]?.forEach((name, i) => name === listedAs && places.push({ part, place: i + 1 }));
+    result[part]?.forEach((name, i) => entrantIn(name, rules) === listedAs && places.push({ part, place: i + 1 }));
   }
   result.bracket?.forEach((match, i) => {
     if (match.includes(listedAs))
@@ -46,7 +52,7 @@ export function placeEntrants(report: Report): void {
   report.tally = tallyOf(rules!);
   for (const entrant of entrants) entrant.wins = judgeOf(rules!)?.(entrant.name);
   if (verified.partial && rules!.replacement) return;
-  for (const entrant of entrants) entrant.places = placesOf(unnamed ? entryAt(entrant.position) : entrant.name);
+  for (const entrant of entrants) entrant.places = placesOf(unnamed ? entryAt(entrant.position) : entrant.name, rules);
 }
 
 const APOSTROPHES = /['’‘ʼ´`]/g;
@@ -92,7 +98,11 @@ export function search(text: string, rules: draw.Rules, unnamed = false): Hits {
   if (!list) return searchProofs(proofs!, text, unnamed);
   if (drawsNumbers(rules)) return searchBets(list, text, rules);
   const [whole, words] = [fold(text), text.split(/[\s,]+/).map(fold)];
-  const drawn = new Set([result?.winners ?? [], result?.alternates ?? [], result?.sample ?? []].flat());
+  const drawn = new Set(
+    [result?.winners ?? [], result?.alternates ?? [], result?.sample ?? []]
+      .flat()
+      .map((name) => entrantIn(name, rules)),
+  );
   const byRank: draw.Entrant[][] = [[], [], [], []];
   let count = 0;
   for (const entrant of list) {
@@ -104,7 +114,7 @@ export function search(text: string, rules: draw.Rules, unnamed = false): Hits {
   }
   const found = byRank.flat().slice(0, MOST_HITS);
   return {
-    hits: found.map((hit) => ({ ...hit, places: placesOf(hit.name) })),
+    hits: found.map((hit) => ({ ...hit, places: placesOf(hit.name, rules) })),
     others: count - found.length,
   };
 }
