@@ -281,7 +281,7 @@ func (v *vectors) addBadReceipts() {
 		change(p)
 		result := p.result(newChooser(seed(p.Hash(), r.Round.Randomness)), must(v.list("eleven")(Layout{Format: Text})), extra)
 		head := func(file string) string { return file[:strings.LastIndex(file, `"round": {`)] }
-		add(name, "invalid", base, head(v.receipt(base).Receipt), head(file(&Receipt{p, extra, result, r.Round, r.Chain, nil})))
+		add(name, "invalid", base, head(v.receipt(base).Receipt), head(file(&Receipt{p, extra, result, r.Round, r.Chain, nil, nil})))
 	}
 	forgeFrom("an extension of a plan that allows none", "sample", 4, func(*Plan) {})
 	forgeFrom("an extension between those that the plan allows", "extended sample", 5, func(*Plan) {})

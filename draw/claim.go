@@ -51,9 +51,8 @@ func ParseClaim(chain beacon.Hash, data []byte) (*Claim, error) {
 	if len(data) != registry.ClaimSize {
 		return nil, malformed("claim", "wrong length")
 	}
-	signed, _ := registry.ParseSigned(slices.Concat(data, make([]byte, registry.SignedSize-len(data))))
-	c := signed[0].Claim
-	if hasParts(&c) {
+	c := claimIn(data)
+	if hasParts(c) {
 		return nil, ErrParts
 	}
 	p := &Plan{Rules: decodeNumbers(c.Numbers[:]), Registration: new(Registration)}
@@ -72,8 +71,16 @@ func ParseClaim(chain beacon.Hash, data []byte) (*Claim, error) {
 	}
 	claim := &Claim{Plan: beacon.Hash(c.Hash(spec.Hash(chain))), Organiser: c.Organiser, Rules: p.Rules,
 		Count: uint64(c.Count), Weight: c.Weight}
-	claim.readTraits(c.Label)
+	claim.readTraits(traitsOf(c.Label))
 	return claim, nil
+}
+
+// claimIn decodes the start of a claim's bytes, which may be signed.
+func claimIn(data []byte) *registry.Claim {
+	whole := make([]byte, registry.SignedSize)
+	copy(whole, data)
+	signed, _ := registry.ParseSigned(whole) // of the right length
+	return &signed[0].Claim
 }
 
 // claim returns the claim of a registered plan that has been checked.

@@ -9,6 +9,8 @@
 // [Plan.Run] gives a [Receipt]. Anybody can [Verify] that offline, by the ID.
 // If no receipt is published, [ReadStamp] and [Claim.Outcome] give the result.
 //
+// [Organiser.Announce] gives an ID that the chain dates, for a lotto whose bets come after its closing time.
+//
 // Registering takes minutes. [Commit] makes a plan that is drawn within seconds,
 // but its organiser must publish [Plan.Hash] before the round, and only that one.
 //

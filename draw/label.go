@@ -24,33 +24,45 @@ const (
 	linesAt       = 8
 	strataAt      = 9
 	replacementAt = 10 // with strata
+	aheadAt       = 11
 )
 
 func (r Rules) laterOptions() []byte { return append(r.Lotto.options(), r.strataOptions()...) }
 
+func (p *Plan) traits() uint64 {
+	l := p.Lotto
+	traits := l.Bonus<<bonusAt | l.System<<systemAt | bit(l.Stakes)<<stakesAt | bit(l.Lines)<<linesAt
+	if len(p.Strata) > 0 {
+		traits |= 1<<strataAt | bit(p.Replacement)<<replacementAt
+	}
+	return traits | p.Registration.Ahead<<aheadAt
+}
+
 func (p *Plan) label() [32]byte {
-	r, l := p.Registration, p.Lotto
-	options := p.laterOptions()
+	r, options := p.Registration, p.laterOptions()
 	label := curve.Hash("draw-label", r.Salt[:], str(r.Name), str(p.Title), options)
-	if options != nil {
-		traits := l.Bonus<<bonusAt | l.System<<systemAt | bit(l.Stakes)<<stakesAt | bit(l.Lines)<<linesAt
-		if len(p.Strata) > 0 {
-			traits |= 1<<strataAt | bit(p.Replacement)<<replacementAt
-		}
-		copy(label[:], binary.BigEndian.AppendUint32([]byte(traitsMark), uint32(traits)))
+	if options != nil || r.Ahead > 0 {
+		setTraits(&label, p.traits())
 	}
 	return label
 }
 
-// readTraits adds what a label says to a sound claim. Traits that do not fit it say nothing, and never make it void.
-func (c *Claim) readTraits(label [32]byte) {
+func setTraits(label *[32]byte, traits uint64) {
+	binary.BigEndian.PutUint32(label[copy(label[:], traitsMark):], uint32(traits))
+}
+
+func traitsOf(label [32]byte) uint64 {
 	if string(label[:len(traitsMark)]) != traitsMark {
-		return
+		return 0
 	}
-	traits := uint64(binary.BigEndian.Uint32(label[len(traitsMark):]))
+	return uint64(binary.BigEndian.Uint32(label[len(traitsMark):]))
+}
+
+// readTraits adds what a label says to a sound claim. Traits that do not fit it say nothing, and never make it void.
+func (c *Claim) readTraits(traits uint64) {
 	field := func(at, end int) uint64 { return traits % (1 << end) >> at }
 	if field(strataAt, replacementAt) == 1 && c.Rules.Replacement && c.Weight > c.Count {
-		c.Stratified, c.Weight, c.Rules.Replacement = true, c.Weight-1, field(replacementAt, replacementAt+1) == 1
+		c.Stratified, c.Weight, c.Rules.Replacement = true, c.Weight-1, field(replacementAt, aheadAt) == 1
 	}
 	game := c.Rules
 	game.Lotto = Lotto{Bonus: field(bonusAt, systemAt), System: field(systemAt, stakesAt),

@@ -143,6 +143,8 @@ type Registration struct {
 	Salt      beacon.Hash `json:"salt"`
 	Closes    string      `json:"closes"` // in beacon.TimeLayout
 	Wait      uint64      `json:"wait"`   // in rounds, after the earliest
+	// Ahead is how many minutes before the closing time the ID's [Announcement] is, if it has one.
+	Ahead uint64 `json:"ahead,omitempty"`
 }
 
 // minute returns the closing time as a claim holds it.
@@ -166,7 +168,10 @@ func (p *Plan) checkRegistration() error {
 	if err := printable([]byte(r.Name)); err != nil {
 		return fmt.Errorf("the draw's name %w", err)
 	}
-	_, closesErr := r.minute()
+	minute, closesErr := r.minute()
+	if closesErr == nil && r.Ahead > min(maxAhead, uint64(minute)) {
+		return errors.New("an ID is announced less than four years before it closes")
+	}
 	_, numbersErr := p.numbers()
 	return cmp.Or(closesErr, numbersErr)
 }

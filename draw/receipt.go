@@ -23,6 +23,8 @@ type Receipt struct {
 	Round  *beacon.Round
 	Chain  *beacon.Chain
 	Stamp  *beacon.Stamp // nil if the plan is not registered
+	// Announcement is what [FindAnnouncement] gives, and is set after [Plan.Run].
+	Announcement *beacon.Stamp
 }
 
 // ErrNeedList reports that the plan has entrants, and none were given.
@@ -141,7 +143,7 @@ func (p *Plan) Run(
 		return nil, err
 	}
 	result := p.result(newChooser(seed(p.Hash(), round.Randomness)), list, extra)
-	return &Receipt{p, extra, result, round, chain, stamp}, nil
+	return &Receipt{p, extra, result, round, chain, stamp, nil}, nil
 }
 
 func seed(plan, randomness beacon.Hash) beacon.Hash {
@@ -157,6 +159,8 @@ type receiptJSON struct {
 	Info     json.RawMessage `json:"info"`
 	Lineage  []string        `json:"lineage,omitempty"`
 	Stamp    spec.Hex        `json:"stamp,omitempty"`
+
+	Announcement spec.Hex `json:"announcement,omitempty"`
 }
 
 // Trust is what a checker knows from somewhere other than the document.
@@ -269,7 +273,11 @@ func (doc *receiptJSON) repeat(trusted beacon.Hash, entrants func(Layout) (*List
 			return nil, err
 		}
 	}
-	return p.Run(chain, stamp, round, list, doc.Extra)
+	r, err := p.Run(chain, stamp, round, list, doc.Extra)
+	if err == nil && doc.Announcement != nil {
+		err = r.takeAnnouncement(doc.Announcement)
+	}
+	return r, err
 }
 
 // layout says how to read a list that is offered for the plan, even if that binds none.

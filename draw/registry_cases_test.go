@@ -212,6 +212,8 @@ func (f *registryFixture) addPlans() {
 	bad("closing without milliseconds", "invalid", winners, ":00.000Z", ":00Z")
 	bad("closing before 1970", "invalid", winners, closes, "1969-12-31T23:59:00.000Z")
 	bad("a wait that would wrap round", "invalid", winners, wait, `"wait": 4294967296`)
+	bad("announced four years ahead", "invalid", winners, wait, wait+`, "ahead": 2097152`)
+	bad("announced 0 minutes ahead", "malformed", winners, wait, wait+`, "ahead": 0`)
 	bad("numbers that need one byte more", "invalid", full, `"max": 9,`, `"max": 64,`)
 	bad("bets in a table", "invalid", lotto, `"text"`, `"csv"`)
 	bad("bets with weights", "invalid", lotto, `"weight": 3`, `"weight": 4`)

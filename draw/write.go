@@ -39,6 +39,9 @@ func (r *Receipt) WriteTo(w io.Writer) (int64, error) {
 	if r.Stamp != nil {
 		fmt.Fprintf(out, ",\n  \"stamp\": \"%x\"", r.Stamp.Bytes())
 	}
+	if r.Announcement != nil {
+		fmt.Fprintf(out, ",\n  \"announcement\": \"%x\"", r.Announcement.Bytes())
+	}
 	out.WriteString("\n}\n")
 	err := out.Flush()
 	return counted.bytes, err

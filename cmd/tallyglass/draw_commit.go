@@ -115,6 +115,9 @@ func (f *commitFlags) addFlags(cmd *cobra.Command) {
 	addLottoFlags(flags, &f.rules.Lotto)
 	flags.StringVar(&f.closes, "closes", "",
 		"the `TIME` at which entries close, such as \"2030-01-31 19:00 Europe/Berlin\" (default: as soon as possible)")
+	// Announcing lets checkers date a lotto's ID, a gain that has no figure. It is off because the same flags then no
+	// longer give the same ID. Turn it on for any ID that goes on tickets. See journal/announcing-an-id.md.
+	flags.Bool("announce", false, "put the ID on the chain before sales open, so that checkers can date it")
 	flags.StringVar(&f.in, "in", "", "draw no sooner than this `DELAY` after closing, such as 10m, 48h or 7d")
 	flags.StringVar(&f.at, "at", "", "or no sooner than this `TIME`")
 	flags.StringVar(&f.out, "out", "plan.json", "the plan's `FILE`, which is never overwritten")
@@ -152,6 +155,8 @@ func (f *commitFlags) checkKind() error {
 	registering := []string{"name", "closes", "bets", "draw", "key", "dry-run"}
 	if i := slices.IndexFunc(registering, f.given); i >= 0 && f.unregistered {
 		return fmt.Errorf("--%s does not go with --unregistered", registering[i])
+	} else if f.given("announce") && !f.given("draw") {
+		return errors.New(`it is "draw id" that announces an ID; give that ID here with --draw`)
 	} else if f.given("round") && !f.unregistered {
 		return errors.New("--round goes only with --unregistered; give a registered draw a time with --at")
 	}

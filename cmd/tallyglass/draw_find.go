@@ -98,6 +98,7 @@ func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) 
 	case time.Since(c.Due(stamp.Round)) > c.Chain().Period():
 		remark = ", and its round is overdue at these mirrors"
 	}
+	age := draw.AgeOf(c.Chain(), stamp, findAnnouncement(ctx, c, stamp, cmd.ErrOrStderr()))
 	origin, err := fetchOrigin(ctx, c, round)
 	if err != nil {
 		return err
@@ -106,9 +107,7 @@ func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) 
 			"closes": id.Closes().Format(beacon.TimeLayout), "organiser": claim.Organiser, "plan_hash": claim.Plan,
 			"rules": claim.Rules, "count": claim.Count, "weight": claim.Weight,
 			"round": stamp.Round, "due": c.Due(stamp.Round).Format(beacon.TimeLayout)})
-		if draw.IsLate(c.Chain(), stamp) {
-			origin.values["late"] = true
-		}
+		maps.Copy(origin.values, age.Values())
 		if claim.Stratified {
 			origin.values["stratified"] = true
 		}
@@ -122,7 +121,7 @@ func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) 
 	fmt.Fprintf(w, "organiser %v\nplan      %v\n", claim.Organiser, claim.Plan)
 	describeClaim(w, claim)
 	describeRound(w, c.Chain(), stamp.Round)
-	describeLate(w, c.Chain(), stamp)
+	describeAge(w, age)
 	fmt.Fprintf(w, "chain     %v\n%v\n%s\n", c.Chain().Hash(), origin, readersRule)
 	if round == nil {
 		return failure

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"strings"
 	"time"
@@ -74,7 +75,11 @@ func drawIDCommand() *cobra.Command {
 		Use:   `id --url URL --chain HASH --name NAME --closes TIME --drum "6 of 49"`,
 		Short: "Print the ID that a draw will have, to put on tickets before there is a list",
 		Long: `The ID fixes your key, the name, the title, the method, the closing time and the
-time of the draw. Only the list can come later. This command registers nothing.
+time of the draw. Only the list can come later.
+
+With --announce, the ID is first put on the chain, which takes about two minutes.
+Checkers can then date it, and need no player's word that it was on a ticket. Each
+such run may give another ID. Without that flag, this command registers nothing.
 
 After the closing time, give "commit" the same flags, the list, and --draw ID.
 If you have not done so within 256 blocks, the draw is void. That is about four
@@ -106,14 +111,49 @@ func (f *commitFlags) printID(ctx context.Context, stdout, stderr io.Writer) err
 	if err != nil {
 		return err
 	}
+	var age draw.Age
 	id, err := organiser.ID(c.Chain(), terms)
+	if err == nil && f.given("announce") {
+		id, age.Announced, err = f.announce(ctx, c, organiser, terms, stderr)
+	}
 	if err != nil {
 		return err
 	}
 	describeID(stderr, id)
+	describeAge(stderr, age)
+	if age.Announced.IsZero() {
+		fmt.Fprintln(stderr, "note      without --announce, checkers cannot date this ID if its plan comes after it closes")
+	}
 	fmt.Fprintf(stderr, "method    %s\n\n", describeMethod(f.rules))
 	value := object{"draw": id.String(), "closes": id.Closes().Format(beacon.TimeLayout)}
+	maps.Copy(value, age.Values())
 	return writeResult(stdout, f.given("json"), value, fmt.Sprintln(id))
+}
+
+// announce gives no ID until the chain holds it, so that none is printed which checkers cannot date.
+func (f *commitFlags) announce(
+	ctx context.Context, c *client.Client, o *draw.Organiser, terms draw.Terms, stderr io.Writer,
+) (id beacon.DrawID, at time.Time, _ error) {
+	now, err := f.safeNow(ctx, c, stderr)
+	if err == nil {
+		_, err = c.Lookahead(ctx)
+	}
+	if err != nil {
+		return id, at, err
+	}
+	announcement, err := o.Announce(c.Chain(), terms, now)
+	if err != nil {
+		return id, at, err
+	}
+	var stamp *beacon.Stamp
+	start := time.Now()
+	showProgress(stderr, func() { stamp, err = c.Register(ctx, announcement.Claim) }, func() string {
+		return fmt.Sprintf("Waiting for a block to announce the ID: %v so far.", time.Since(start).Round(time.Second))
+	})
+	if err == nil {
+		at, err = announcement.Check(c.Chain(), stamp)
+	}
+	return announcement.Draw, at, err
 }
 
 // terms reads the flags that an ID fixes. closes is the closing time if they name none.
@@ -151,15 +191,12 @@ func (f *commitFlags) register(
 	if err != nil {
 		return err
 	}
-	plan, err := organiser.Plan(c.Chain(), terms, list)
+	plan, err := f.planOf(organiser, c.Chain(), terms, list)
 	if err == nil && !f.given("closes") && !f.given("draw") && !bytes.Equal(written, plan.JSON()) {
 		plan, err = fitPlan(plan, organiser, c.Chain(), terms, list, stderr)
 	}
 	if err != nil {
 		return inFile(f.list.path, err)
-	}
-	if err := f.checkAnnounced(plan); err != nil {
-		return err
 	}
 	again := bytes.Equal(written, plan.JSON())
 	if !again && !f.dryRun && f.given("draw") && plan.ID().Closes().After(now) {
@@ -199,16 +236,22 @@ func (f *commitFlags) register(
 	return writeResult(stdout, f.given("json"), planValues(plan), fmt.Sprintln(plan.ID()))
 }
 
-// checkAnnounced catches a slip in the flags, which would register some other ID and leave the tickets' own void.
-func (f *commitFlags) checkAnnounced(plan *draw.Plan) error {
+// planOf catches a slip in the flags, which would register some other ID and leave the tickets' own void.
+func (f *commitFlags) planOf(
+	o *draw.Organiser, chain *beacon.Chain, terms draw.Terms, list *draw.List,
+) (*draw.Plan, error) {
 	if !f.given("draw") {
-		return nil
+		return o.Plan(chain, terms, list)
 	}
 	id, err := idFlag(f.announced)
-	if err == nil && id != plan.ID() {
+	if err != nil {
+		return nil, err
+	}
+	plan, err := o.PlanFor(chain, id, terms, list)
+	if errors.Is(err, draw.ErrOtherID) {
 		err = errors.New(`these flags and this key give another ID than --draw; use just those that you gave "draw id"`)
 	}
-	return err
+	return plan, err
 }
 
 // send returns once the plan is proved to be the one that counts for its ID.

@@ -97,6 +97,7 @@ func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Write
 	if err != nil {
 		return err
 	}
+	receipt.Announcement = findAnnouncement(ctx, c, stamp, stderr)
 	if err := checkReceiptPath(f.out, plan); err != nil { // another draw may have taken the name during the wait
 		return err
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/draw/importer"
 )
@@ -131,10 +133,7 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 
 // remarks has all that the text says beside "valid", for a program.
 func (f *drawVerifyFlags) remarks(r *draw.Receipt) object {
-	value := object{}
-	if draw.IsLate(r.Chain, r.Stamp) {
-		value["late"] = true
-	}
+	value := r.Age().Values()
 	if read := f.reading; read != nil {
 		value["imported"] = object{"reading": read.Reading, "description": read.Description,
 			"left_out": read.LeftOut, "kept": read.Kept, "hidden": read.Hidden}
@@ -142,10 +141,21 @@ func (f *drawVerifyFlags) remarks(r *draw.Receipt) object {
 	return value
 }
 
-func describeLate(w io.Writer, chain *beacon.Chain, stamp *beacon.Stamp) {
-	if draw.IsLate(chain, stamp) {
+func describeAge(w io.Writer, age draw.Age) {
+	if age.Late {
 		fmt.Fprintln(w, "late      the plan reached the chain after its closing time, so nothing shows that its ID is older")
+	} else if !age.Announced.IsZero() {
+		fmt.Fprintf(w, "announced the chain held this ID by %s\n", age.Announced.Format(beacon.TimeLayout))
 	}
+}
+
+// findAnnouncement only warns of a failure, since no result depends on it.
+func findAnnouncement(ctx context.Context, c *client.Client, stamp *beacon.Stamp, stderr io.Writer) *beacon.Stamp {
+	found, err := draw.FindAnnouncement(ctx, c, stamp)
+	if err != nil {
+		fmt.Fprintf(stderr, "Warning: the ID's announcement could not be fetched, so try again later: %v\n", err)
+	}
+	return found
 }
 
 func (f *drawVerifyFlags) describeReceipt(w io.Writer, r *draw.Receipt, list *draw.List) {
@@ -158,7 +168,7 @@ func (f *drawVerifyFlags) describeReceipt(w io.Writer, r *draw.Receipt, list *dr
 	describePlan(w, r.Plan)
 	if r.Stamp != nil {
 		describeRound(w, r.Chain, r.Round.Number)
-		describeLate(w, r.Chain, r.Stamp)
+		describeAge(w, r.Age())
 	}
 	fmt.Fprint(w, originOf(r.Chain, r.Round))
 	if r.Extra > 0 {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -165,4 +166,24 @@ func FuzzSystemBets(f *testing.F) {
 			t.Errorf("%q wins %v: %v", bet, wins, err)
 		}
 	})
+}
+
+func BenchmarkAMillionSystemBets(b *testing.B) {
+	game, bets := lottoVectors()[0], randomBets(1_000_000)
+	plan, list, index := indexed(bets)
+	file := []byte(strings.Join(bets, "\n"))
+	for name, work := range map[string]func(){
+		"hashing":              func() { must(draw.ReadList(bytes.NewReader(file), draw.Layout{Format: draw.Text})) },
+		"hashing and checking": func() { ReadBets(bytes.NewReader(file), draw.Layout{Format: draw.Text}, Answers{}, game.Rules) },
+		"importing":            func() { must(Import(Source{Data: file}, Answers{}, game.Rules)) },
+		"all classes":          func() { must(NewLotto(game.Rules).Tally(list, game.Result, Wanted{})) },
+		"indexing":             func() { must(IndexOf(list).WriteTo(io.Discard)) },
+		"one ticket's proofs":  func() { must(ProveTicket(plan, bytes.NewReader(index), "T00333332")) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				work()
+			}
+		})
+	}
 }

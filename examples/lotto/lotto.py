@@ -1,6 +1,6 @@
 """Runs a 6/49 through a relay that has --calls and --office: python3 lotto.py http://127.0.0.1:8071 bets.txt
 
-It closes in this very minute, to try it out. In earnest, print the ID on the tickets before the first sale.
+It closes in this very minute, to try it out. In earnest, leave out announce=False, and print the ID on the tickets.
 """
 
 import json
@@ -31,7 +31,7 @@ terms = {
     "lotto": {"bonus": 1, "system": 12, "stakes": True, "lines": True, "prizes": ["6", "5+B", "5", "4", "3"]},
     "closes": time.strftime("%Y-%m-%dT%H:%M:00Z", time.gmtime()),
 }
-draw = call("/draw/id", **terms)["draw"]
+draw = call("/draw/id", announce=False, **terms)["draw"]
 print("draw", draw)
 
 with open(sys.argv[2], encoding="utf-8") as file:

@@ -61,12 +61,36 @@ func (r termsRequest) terms() draw.Terms {
 	return draw.Terms{Rules: r.Rules, Name: r.Name, Closes: r.Closes, At: r.At}
 }
 
-func (s *Server) drawID(_ context.Context, r termsRequest) (any, error) {
+type idRequest struct {
+	termsRequest
+	Announce *bool `json:"announce"`
+}
+
+func (s *Server) drawID(ctx context.Context, r idRequest) (any, error) {
 	if r.Closes.IsZero() {
 		return nil, errors.New(`give the minute at which it "closes", such as 2030-01-31T19:00:00Z`)
+	} else if r.Announce == nil || *r.Announce {
+		return s.announce(ctx, r.terms())
 	}
 	id, err := s.organiser.ID(s.client.Chain(), r.terms())
 	return map[string]any{"draw": id.String()}, err
+}
+
+func (s *Server) announce(ctx context.Context, terms draw.Terms) (any, error) {
+	_, err := s.client.Lookahead(ctx) // a motion may have changed it
+	if err := cmp.Or(s.office.Copied(), err); err != nil {
+		return nil, err
+	}
+	announcement, err := s.organiser.Announce(s.client.Chain(), terms, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	stamp, err := s.client.Register(ctx, announcement.Claim)
+	if err != nil {
+		return nil, err
+	}
+	at, err := announcement.Check(s.client.Chain(), stamp)
+	return map[string]any{"draw": announcement.Draw.String(), "announced": at.Format(beacon.TimeLayout)}, err
 }
 
 type planRequest struct {
@@ -145,12 +169,12 @@ func (s *Server) forID(r planRequest, list *draw.List) (*draw.Plan, error) {
 		return nil, err
 	}
 	r.Closes = cmp.Or(r.Closes, id.Closes())
-	plan, err := s.organiser.Plan(s.client.Chain(), r.terms(), list)
+	plan, err := s.organiser.PlanFor(s.client.Chain(), id, r.terms(), list)
 	switch {
+	case errors.Is(err, draw.ErrOtherID):
+		return nil, fmt.Errorf(`%w than "draw"; give just those that /draw/id had`, err)
 	case err != nil:
 		return nil, err
-	case plan.ID() != id:
-		return nil, errors.New(`these terms and this relay's key give another ID than "draw"; give those that /draw/id had`)
 	case id.Closes().After(time.Now()):
 		return nil, fmt.Errorf("its sales are open until %s, and only the first plan counts", plan.Registration.Closes)
 	}
@@ -252,7 +276,11 @@ func (s *Server) run(ctx context.Context, r runRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return plan.Run(chain, stamp, round, list, r.Extra)
+	receipt, err := plan.Run(chain, stamp, round, list, r.Extra)
+	if err == nil {
+		receipt.Announcement, _ = draw.FindAnnouncement(ctx, s.client, stamp) // no result depends on it
+	}
+	return receipt, err
 }
 
 func (s *Server) confirmed(ctx context.Context, number uint64) (*beacon.Round, error) {

@@ -32,13 +32,15 @@ func TestALottoIsRunFromItsIDToItsPrizes(t *testing.T) {
 		c, closes := start(t), time.Now().Add(time.Minute)
 		game := object{"method": "drums", "drums": []object{{"count": 2, "min": 1, "max": 4, "distinct": true}}, "closes": closes,
 			"lotto": object{"bonus": 1, "system": 4, "stakes": true, "lines": true, "prizes": []string{"2", "1+B"}}}
-		id := c.want(200, "/draw/id", game)["draw"]
+		given, unannounced := c.want(200, "/draw/id", game), c.want(200, "/draw/id", with(game, object{"announce": false}))
+		id := given["draw"]
 		known, bets := object{"draw": id}, object{"bets": []string{"A 1 2 3 4 x5", "B 1 2 3 4 x1", "a 4 3 2 1 x2"}}
 		order := with(with(game, known), bets)
 		c.refuses(400, "sales are open", "/draw/plan", order)
 		time.Sleep(time.Until(closes) + 5*time.Second)
+		c.refuses(400, "too soon", "/draw/id", game)
 		c.refuses(400, "has passed", "/draw/plan", with(game, bets))
-		c.refuses(400, "another ID", "/draw/plan", with(order, object{"title": "Other"}))
+		c.refuses(400, "another ID", "/draw/plan", with(order, object{"closes": closes.Add(-time.Minute)}))
 		c.refuses(400, "row 2", "/draw/plan", with(order, object{"bets": []string{"A 1 2 x1", "B 1 5 x1"}}))
 		plan := object{"plan": c.want(200, "/draw/plan", order)["plan"]}
 		rival := object{"plan": c.want(200, "/draw/plan", with(order, object{"bets": []string{"B 1 5 x1"}, "keep": []int{1}}))["plan"]}
@@ -66,6 +68,11 @@ func TestALottoIsRunFromItsIDToItsPrizes(t *testing.T) {
 			t.Errorf("the ID gives %v, and the receipt %v", found, result)
 		}
 		checked := with(known, object{"receipt": receipt})
+		c.want(200, "/draw/register", object{"plan": c.want(200, "/draw/plan", with(order, unannounced))["plan"]})
+		verdict, bare := player.want(200, "/draw/verify", checked), player.want(200, "/draw/find", unannounced)
+		if at := given["announced"]; at == nil || found["announced"] != at || verdict["announced"] != at || found["late"] != nil || bare["late"] != true {
+			t.Errorf("the ID was announced at %v, but gives %v and %v, and one that was not gives %v", at, found, verdict, bare)
+		}
 		for want, more := range map[string]object{"3 8 6 16": bets, "2 7 4 14": twice} {
 			prizes := player.want(200, "/draw/winners", with(checked, more))["prizes"].([]any)
 			first, second := prizes[0].(object), prizes[1].(object)
@@ -114,7 +121,7 @@ func TestDrawsOfEntrantsGiveWhatTheLibraryDoes(t *testing.T) {
 				list = object{"file": strings.Join(names, "\r\n")}
 			}
 			verdict := c.want(200, "/draw/verify", with(with(known, list), object{"receipt": receipt}))
-			if fmt.Sprint(verdict["result"]) != fmt.Sprint(receipt["result"]) || verdict["late"] != false {
+			if fmt.Sprint(verdict["result"]) != fmt.Sprint(receipt["result"]) || verdict["late"] != nil {
 				t.Error(verdict)
 			}
 		}

@@ -52,7 +52,9 @@ func (s *Server) findDraw(ctx context.Context, r lookUpRequest) (any, error) {
 	}
 	maps.Copy(answer, map[string]any{"organiser": claim.Organiser, "plan_hash": claim.Plan, "rules": claim.Rules,
 		"count": claim.Count, "weight": claim.Weight, "round": stamp.Round, "due": dueOf(chain, stamp.Round),
-		"stratified": claim.Stratified, "late": draw.IsLate(chain, stamp)})
+		"stratified": claim.Stratified})
+	announcement, _ := draw.FindAnnouncement(ctx, s.client, stamp) // no result depends on it
+	maps.Copy(answer, draw.AgeOf(chain, stamp, announcement).Values())
 	round, err := s.client.Get(ctx, stamp.Round)
 	if errors.Is(err, client.ErrNotYet) || errors.Is(err, client.ErrOverdue) {
 		return answer, nil
@@ -123,7 +125,8 @@ func (s *Server) compareStamp(ctx context.Context, stated *beacon.Stamp) error {
 func receiptValues(r *draw.Receipt) map[string]any {
 	values := planValues(r.Plan)
 	maps.Copy(values, map[string]any{"round": r.Round.Number, "due": dueOf(r.Chain, r.Round.Number), "extra": r.Extra,
-		"result": r.Result, "late": draw.IsLate(r.Chain, r.Stamp)})
+		"result": r.Result})
+	maps.Copy(values, r.Age().Values())
 	return values
 }
 

@@ -78,6 +78,7 @@ function testsIn(brand, start) {
       const [plan, key] = [draw.parsePlan(await saved(page, "announced.json")), await saved(page, ".key")];
       assert.equal(await page.inputValue("[id^=announced-id]"), draw.drawId(plan));
       assert.equal(draw.Organiser.load(key).key, plan.registration.organiser);
+      await sees(page, "#announced", "The chain holds this ID");
       await look(page, "announced-phone");
       await page.reload();
       await page.click("[id^=bets-]");
@@ -145,6 +146,70 @@ function testsIn(brand, start) {
       await page.goto(`${url}/d/${id}`);
       await drop(page, { "proof.json": proofs[winner] });
       await sees(page, ".hits", `${bets[winner]} is on the list, and has 2 of 2 numbers right`);
+    });
+
+    test("shows an announced 6/49 as fair with nobody's word, and judges a ticket of several lines", async (t) => {
+      const [organiser, { chain }] = [draw.Organiser.generate(), client];
+      const closes = new Date(60_000 * Math.ceil((Date.now() + 25_000) / 60_000));
+      const terms = { method: "drums", drums: [{ count: 2, min: 1, max: 4, distinct: true }], closes };
+      terms.lotto = { bonus: 1, system: 4, stakes: true, lines: true, prizes: ["2", "1+B"] };
+      const bets = new draw.List(["T1 1 2 3 4 x5", "T2 1 2 3 4 x1", "T1 4 3 2 1 x2"]);
+      const [plan, bare] = [draw.minutesAhead(chain, closes), 0].map((ahead) =>
+        organiser.plan(chain, { ...terms, ahead, bets }),
+      );
+      await client.register(organiser.announce(plan));
+      await client.wait(client.roundAt(+closes + 12_000));
+      const [stamp] = await Promise.all([plan, bare].map((plan) => client.register(organiser.sign(plan))));
+      const page = await open(t, browser, `${url}/d/${draw.drawId(bare)}`, { hadId: false });
+      await sees(page, "#verdict .warn", "not shown to be fair");
+      await page.goto(`${url}/d/${draw.drawId(plan)}`);
+      await sees(page, "#verdict .good", "This draw checks out");
+      await sees(page, "#outcome", /Bonus, from drum 1.*The chain held this ID by/s);
+      const proofs = [0, 2].map((at) => JSON.stringify(draw.proveEntry(plan, bets, bets.nameAt(at))));
+      await drop(page, { "ticket.json": proofs.join("\n") });
+      await sees(
+        page,
+        "#outcome",
+        /x5 is on the list.*prize for 1\+B with 2 combinations, with a stake of 10.*x2 is on/s,
+      );
+
+      const announcement = await draw.findAnnouncement(client, stamp);
+      const receipt = draw.run(chain, plan, await client.wait(stamp.round), bets, { stamp, announcement });
+      const offline = await open(t, browser, url, { hadId: false });
+      await drop(offline, {
+        "receipt.json": JSON.stringify(receipt),
+        "bets.txt": [...bets].map(({ name }) => name).join("\n"),
+      });
+      await offline.fill("#published", draw.drawId(plan));
+      await sees(offline, "#verdict .good", "This draw checks out");
+      await sees(offline, ".classes", "Prize for 23 combinations, with a stake of 8");
+    });
+
+    test("names a manifest's ballots only by its plan, and finds a batch among them", async (t) => {
+      const [organiser, file] = [draw.Organiser.generate(), "name,weight\nNorth 1,9000000\nSouth 1,2\n"];
+      const strata = [
+        { name: "North", count: 3 },
+        { name: "South", count: 2 },
+      ];
+      const plan = organiser.plan(client.chain, {
+        method: "sample",
+        strata,
+        entrants: new draw.List(file, "csv"),
+        closes: lastMinute(),
+      });
+      await client.register(organiser.sign(plan));
+      const page = await visit(t, `${url}/d/${draw.drawId(plan)}`);
+      await drop(page, { "manifest.csv": file });
+      await sees(page, "#verdict .warn", "only its plan or its receipt names");
+      await drop(page, { "plan.json": JSON.stringify(plan) });
+      await sees(page, "#verdict .good", "This draw checks out");
+      await sees(
+        page,
+        "#outcome",
+        /North 1 #\d+.*South 1 #[12].*9,000,002 items in 2 rows \(3 from “North”, 2 from “South”\)/s,
+      );
+      await enter(page, "#entrant", "South 1");
+      await sees(page, ".hits", "was drawn 2 times, as numbers 4 and 5");
     });
 
     test("registers a series, and leads from one of its draws to the next", async (t) => {

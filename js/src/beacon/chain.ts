@@ -157,7 +157,12 @@ export class Chain {
    * @internal Checks a round and any stamp, which come with exactly the handovers that they need. Those are held to what
    * this chain knows, so that a committee which has retired can forge nothing. But this chain learns nothing from them.
    */
-  verifyRoundWith(document: Document, handovers: readonly string[], stamped?: { id: string; bytes: Uint8Array }) {
+  verifyRoundWith(
+    document: Document,
+    handovers: readonly string[],
+    stamped?: { id: string; bytes: Uint8Array },
+    earlier?: typeof stamped,
+  ) {
     this.lineage.throwIfLacksRequired();
     const lineage = this.lineage.copy();
     try {
@@ -169,7 +174,7 @@ export class Chain {
       const stamp = stamped && checkStamp(lineage, stamped.id, stamped.bytes);
       const needed = this.handoversFor(round, stamp, lineage).length;
       check(handovers.length === needed, `it needs ${needed} handovers, and comes with ${handovers.length}`);
-      return { round, stamp };
+      return { round, stamp, earlier: earlier && checkStamp(lineage, earlier.id, earlier.bytes) };
     } catch (error) {
       throw hasCode(error, "unknown") ? invalid("a handover that it needs is missing") : error;
     }

@@ -1,4 +1,5 @@
 // Fair draws from a round, as docs/DRAWS.md defines them.
+export { announcedAt, findAnnouncement, minutesAhead } from "./announcement.js";
 export { type Entrant, ListError, readTitles } from "./file.js";
 export { type Answer, answerOf, find, findList } from "./find.js";
 export {

@@ -14,27 +14,32 @@ import { str } from "./text.js";
 const MARK = "traits/1";
 
 /** Where each trait begins, in bits. */
-const [BONUS, SYSTEM, STAKES, LINES, STRATA, REPLACEMENT] = [0, 2, 7, 8, 9, 10];
+const [BONUS, SYSTEM, STAKES, LINES, STRATA, REPLACEMENT, AHEAD] = [0, 2, 7, 8, 9, 10, 11];
 
 export function labelOf({ title, registration, lotto, strata, replacement = false }: Plan): Uint8Array {
-  const { salt, name } = registration!;
+  const { salt, name, ahead = 0 } = registration!;
   const options = [...(lotto ? lottoOptions(lotto) : []), ...strataOptions(strata)];
   const label = hash("draw-label", fromHex(salt), str(name), str(title), ...options);
-  if (options.length === 0) return label;
+  if (options.length === 0 && ahead === 0) return label;
   const { bonus = 0, system = 0, stakes = false, lines = false } = lotto ?? {};
   const game = (bonus << BONUS) | (system << SYSTEM) | (+stakes << STAKES) | (+lines << LINES);
-  label.set(concat(utf8(MARK), u32(strata ? (1 << STRATA) | (+replacement << REPLACEMENT) : game)));
+  const traits = ahead * 2 ** AHEAD + (strata ? (1 << STRATA) | (+replacement << REPLACEMENT) : game);
+  label.set(concat(utf8(MARK), u32(traits)));
   return label;
 }
 
+const traitsOf = (label: string) => (label.startsWith(toHex(utf8(MARK))) ? parseInt(label.slice(16, 24), 16) : 0);
+
+/** How many minutes before its closing time a label's ID was announced, or 0. */
+export const aheadIn = (label: string) => traitsOf(label) >>> AHEAD;
+
 /** Adds what a label says to the rules of a sound claim. Traits that do not fit them say nothing, and void nothing. */
 export function withTraits(rules: Rules, label: string): Rules {
-  if (!label.startsWith(toHex(utf8(MARK)))) return rules;
-  const traits = parseInt(label.slice(16, 24), 16);
+  const traits = traitsOf(label);
   const field = (at: number, end: number) => (traits % 2 ** end) >>> at;
   const { entrants: list } = rules;
   if (field(STRATA, REPLACEMENT) && rules.replacement && list!.weight > list!.count) {
-    const [entrants, replacement] = [{ ...list!, weight: list!.weight - 1 }, !!field(REPLACEMENT, REPLACEMENT + 1)];
+    const [entrants, replacement] = [{ ...list!, weight: list!.weight - 1 }, !!field(REPLACEMENT, AHEAD)];
     return withoutDefaults({ ...rules, entrants, replacement, stratified: true }) as Rules;
   }
   const [bonus, system] = [field(BONUS, SYSTEM), field(SYSTEM, STAKES)];

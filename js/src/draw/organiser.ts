@@ -5,7 +5,9 @@ import { type Chain, lookaheadOf } from "../beacon/chain.js";
 import { concat, fromHex, hash, toHex, u32 } from "../bytes.js";
 import { check } from "../errors.js";
 import { type Document, hex, object, parse } from "../json.js";
+import { readClaim } from "../registry/claim.js";
 import { MINUTE } from "../registry/id.js";
+import { announcementBytes } from "./announcement.js";
 import { claimBytes, type Draw, makePlan, type Plan, planHash } from "./plan.js";
 import { str } from "./text.js";
 
@@ -19,6 +21,8 @@ export interface Schedule {
   closes?: Date;
   /** The draw is at least this many rounds after the earliest that its closing time allows. */
   wait?: number;
+  /** From minutesAhead, for an ID that is to be announced. Keep it, since the ID depends on it. */
+  ahead?: number;
 }
 
 /**
@@ -64,11 +68,11 @@ export class Organiser {
 
   /** Makes a plan to register. The same choices give the same plan again, and with any other list the same ID. */
   plan(chain: Chain, draw: Draw & Schedule): Plan {
-    const { name = "", closes = soonestClosing(chain), wait = 0, ...choices } = draw;
+    const { name = "", closes = soonestClosing(chain), wait = 0, ahead, ...choices } = draw;
     if (!(closes instanceof Date)) throw new TypeError("a closing time is a Date");
     const salt = toHex(hash("draw-salt", this.#seed, fromHex(chain.hash), u32(+closes / MINUTE), str(name)));
     return makePlan(chain, choices, {
-      registration: { organiser: this.key, name, salt, closes: closes.toJSON(), wait },
+      registration: { organiser: this.key, name, salt, closes: closes.toJSON(), wait, ahead: ahead || undefined },
     });
   }
 
@@ -76,6 +80,15 @@ export class Organiser {
   sign(plan: Plan): string {
     check(plan.registration?.organiser === this.key, "the plan is not one that this key is to register");
     return toHex(concat(claimBytes(plan), this.signHash(fromHex(planHash(plan)))));
+  }
+
+  /** The signed claim that puts a plan's ID on the chain before there are bets, for Client.register. */
+  announce(plan: Plan): string {
+    check(plan.registration?.organiser === this.key, "the plan is not one that this key is to register");
+    const chain = fromHex(plan.chain);
+    const bytes = announcementBytes(readClaim(chain, claimBytes(plan)));
+    check(bytes, "the plan has no `ahead`, as happens if it closes too soon to be announced");
+    return toHex(concat(bytes, this.signHash(fromHex(readClaim(chain, bytes).hash))));
   }
 
   /** @internal */

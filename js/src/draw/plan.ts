@@ -54,6 +54,8 @@ export interface Registration {
   readonly salt: string;
   readonly closes: string;
   readonly wait: number;
+  /** How many minutes before the closing time the ID's announcement is, if it has one. */
+  readonly ahead?: number;
 }
 
 /** What binds a list without showing it. */
@@ -160,7 +162,10 @@ export const planShape = object<Plan>(
     lotto: lottoShape,
     strata: filled(object<Stratum>({ name: string, count: int })),
     replacement: given(boolean),
-    registration: object<Registration>({ organiser: hex(32), name: string, salt: hex(32), closes: string, wait: int }),
+    registration: object<Registration>(
+      { organiser: hex(32), name: string, salt: hex(32), closes: string, wait: int, ahead: nonZero },
+      ["ahead"],
+    ),
   },
   [...OPTIONAL, "round", "due", "registration"],
 );
@@ -202,12 +207,13 @@ export function checkPlan(plan: Plan): void {
   check(isTime(due), "the plan's due time is not written as a round's");
 }
 
-function checkRegistration({ name, closes, wait }: Registration): void {
+function checkRegistration({ name, closes, wait, ahead = 0 }: Registration): void {
   const fault = unprintable(name);
   check(!fault, `the draw's name ${fault}`);
   const closing = Date.parse(closes);
   check(isTime(closes) && closing >= 0 && closing % MINUTE === 0, "a closing time is a whole minute, from 1970 on");
   check(wait < 2 ** 32, "the wait is too long");
+  check(ahead < 2 ** 21 && ahead <= closing / MINUTE, "an ID is announced less than four years before it closes");
 }
 
 export function checkRules(rules: Rules, { registered }: { registered: boolean }): void {

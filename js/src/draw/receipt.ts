@@ -18,13 +18,16 @@ import {
   string,
   unparse,
 } from "../json.js";
+import { readClaim } from "../registry/claim.js";
 import { parseId } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
+import { announcedAt, announcementOf } from "./announcement.js";
 import { readAlike } from "./layout.js";
 import { List } from "./list.js";
 import { type Match, type Result, resultOf } from "./methods.js";
 import {
   checkPlan,
+  claimBytes,
   drawId,
   drawsNumbers,
   filled,
@@ -50,6 +53,8 @@ export interface Receipt {
   readonly lineage?: readonly string[];
   /** It is there exactly if the plan has a registration. */
   readonly stamp?: string;
+  /** The stamp which shows that the chain held the ID by its closing time, if it was announced. */
+  readonly announcement?: string;
 }
 
 /** A list, or its file, which is then read in the plan's layout. */
@@ -116,8 +121,9 @@ const receiptShape = object<Omit<Receipt, "round"> & { round: string }>(
     info: infoShape,
     lineage: filled(anyHex),
     stamp: given(anyHex),
+    announcement: given(anyHex),
   },
-  ["extra", "lineage", "stamp"],
+  ["extra", "lineage", "stamp", "announcement"],
 );
 
 /** Checks that a plan is for the chain that you trust. Given a Chain, it checks the due time too. */
@@ -157,6 +163,20 @@ function stampToCheck(plan: Plan, stamp?: string) {
   check(!plan.registration || stamp, "a registered plan needs its stamp");
   check(plan.registration || !stamp, "a plan with no registration has no stamp");
   return stamp ? { id: drawId(plan), bytes: fromHex(stamp) } : undefined;
+}
+
+function announcementToCheck(plan: Plan, announcement?: string) {
+  if (announcement === undefined) return undefined;
+  const id = plan.registration && announcementOf(plan.chain, readClaim(fromHex(plan.chain), claimBytes(plan)));
+  check(id, "the plan names no announcement, so its receipt has none");
+  return { id, bytes: fromHex(announcement) };
+}
+
+function checkAnnounced(chain: Chain, stamp: Stamp, announcement: Stamp): void {
+  check(
+    announcedAt(chain, stamp, announcement),
+    "the announcement does not show the ID on the chain by its closing time",
+  );
 }
 
 /** Checks that a verified round is the plan's, which for a registered plan its verified stamp says. */
@@ -208,7 +228,7 @@ export function run(
   plan: Plan,
   round: Round,
   entrants?: Entrants,
-  { extra = 0, stamp }: { extra?: number; stamp?: Stamp } = {},
+  { extra = 0, stamp, announcement }: { extra?: number; stamp?: Stamp; announcement?: Stamp } = {},
 ): Receipt {
   if (!Number.isSafeInteger(extra) || extra < 0) throw new TypeError("extra is a whole number from 0 up");
   // These are plain objects, which could have come from anywhere.
@@ -218,9 +238,18 @@ export function run(
   const stamped = stampToCheck(plan, stamp?.bytes);
   stamp = stamped && chain.verifyStamp(stamped.id, stamped.bytes);
   checkRound(plan, stamp, round, extra);
+  const dated = announcementToCheck(plan, announcement?.bytes);
+  if (dated) checkAnnounced(chain, stamp!, chain.verifyStamp(dated.id, dated.bytes));
   const plan_hash = planHash(plan);
   const result = resultOf(plan, plan_hash, round.randomness, listOf(plan, entrants), extra);
-  return { plan_hash, plan, ...(extra > 0 && { extra }), result, ...proofOf(chain, round, stamp) };
+  return {
+    plan_hash,
+    plan,
+    ...(extra > 0 && { extra }),
+    result,
+    ...proofOf(chain, round, stamp),
+    ...(announcement && { announcement: announcement.bytes }),
+  };
 }
 
 /** @internal The part of a receipt that comes from the beacon. */
@@ -240,8 +269,12 @@ export function checkAllButResult(document: Document, trusted: string | Chain): 
   const own = within("the genesis", () => read(JSON.stringify(receipt.info), hash));
   const chain = trusted instanceof Chain ? trusted : own;
   const stamped = stampToCheck(plan, receipt.stamp);
-  const { round, stamp } = within("the beacon's proof", () => chain.verifyRoundWith(receipt.round, lineage, stamped));
+  const dated = announcementToCheck(plan, receipt.announcement);
+  const { round, stamp, earlier } = within("the beacon's proof", () =>
+    chain.verifyRoundWith(receipt.round, lineage, stamped, dated),
+  );
   checkRound(plan, stamp, round, extra);
+  if (earlier) checkAnnounced(chain, stamp!, earlier);
   return Object.freeze({ ...receipt, round });
 }
 

@@ -2,7 +2,7 @@
 import { closingTime } from "../../../js/src/registry/id.js";
 import type { Announced } from "../worker/organise.js";
 import { linkTo } from "./address.js";
-import { beacon, on, timesOf } from "./beacon.js";
+import { beacon, known, on, timesOf } from "./beacon.js";
 import { byId, el, fill, name, notice } from "./dom.js";
 import { button, copyable, fileNames, onChosen, save } from "./files.js";
 import { saveKey } from "./key.js";
@@ -24,6 +24,27 @@ function inStorage(use: (storage: Storage) => void): void {
   }
 }
 
+function dating({ plan, unsent, dated }: Announced): string {
+  if (unsent) return "The ID is being put on the chain, so that checkers can date it. Keep this page open until then.";
+  if (dated) return "The chain holds this ID, so checkers can date it.";
+  if (dated === undefined && plan.registration!.ahead) return "";
+  return "The chain does not hold this ID from before its closing time, so each player must vouch for it.";
+}
+
+const sending = new Set<string>();
+
+/** A failure leaves it for the next visit. */
+async function send({ id, unsent }: Announced): Promise<void> {
+  if (!unsent || !beacon.url || sending.has(id)) return;
+  sending.add(id);
+  const ending = await runOnce("register", beacon.url, known(), unsent).catch(() => undefined);
+  const lotto = lottos.get(id);
+  if (!ending || !lotto) return;
+  store({ ...lotto, unsent: undefined, dated: ending.due !== undefined && ending.due <= +closingTime(id) });
+  const note = document.getElementById(`announced-id-${id}`)?.closest("details")?.querySelector(".dating");
+  if (note) note.textContent = dating(lottos.get(id)!);
+}
+
 function card(lotto: Announced): HTMLElement {
   const [{ id, plan }, closes] = [lotto, +closingTime(lotto.id)];
   const when = `between ${moment(closes)} and ${moment(timesOf(beacon.info!, closes).lastChance)}`;
@@ -32,6 +53,7 @@ function card(lotto: Announced): HTMLElement {
     "details.mine",
     el("summary", el("strong", name(plan.title)), ` closes on ${moment(closes)}`),
     notice("warn", "Announced, and not registered yet", `Register its bets ${when}, or it is void.`),
+    el("p.dating", dating(lotto)),
     el(
       "p.publish",
       `${sentence(describe(plan))} Print the ID on every ticket, and sell none after the closing time. `,
@@ -55,25 +77,35 @@ function showAll(): void {
   });
   const ours = [...lottos.values()].filter(({ plan }) => plan.chain === beacon.info?.chain);
   fill(byId("announced"), ours.length > 0 && el("h3", "Your lottos that wait for their bets"), ...ours.map(card));
+  for (const lotto of ours) void send(lotto);
+}
+
+function store(lotto: Announced): void {
+  lottos.set(lotto.id, lotto);
+  inStorage((storage) => storage.setItem(PREFIX + lotto.id, JSON.stringify(lotto)));
 }
 
 function keep(lotto: Announced): void {
-  lottos.set(lotto.id, lotto);
-  inStorage((storage) => storage.setItem(PREFIX + lotto.id, JSON.stringify(lotto)));
+  store({ ...lottos.get(lotto.id), ...lotto });
   showAll();
   byId(`announced-id-${lotto.id}`).focus();
 }
 
 /** Only its key can register an ID that is on tickets, so that is saved too. */
-export async function addAnnounced(lotto: Announced): Promise<void> {
+export async function addAnnounced(made: Announced): Promise<void> {
+  const lotto = announcedAs(made.plan) ?? made; // or one lotto would have two IDs
   save(new Blob([`${JSON.stringify(lotto.plan)}\n`]), fileNames(lotto.id, lotto.plan).announced);
   await saveKey();
   keep(lotto);
 }
 
-export function isAnnounced(id: string): boolean {
+const termsOf = ({ chain, title, drums, lotto, registration }: Announced["plan"]) =>
+  JSON.stringify([chain, title, drums, lotto, { ...registration, ahead: undefined }]);
+
+/** The lotto with a plan's terms, whenever it was announced. */
+export function announcedAs(plan: Announced["plan"]): Announced | undefined {
   showAll(); // another tab may have announced it
-  return lottos.has(id);
+  return [...lottos.values()].find((lotto) => termsOf(lotto.plan) === termsOf(plan));
 }
 
 export function forgetAnnounced(id: string): void {

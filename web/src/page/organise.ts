@@ -1,7 +1,7 @@
 // An organiser's choices, on their way to a plan.
 import { closingTime } from "../../../js/src/registry/id.js";
 import type { Announced, Order } from "../worker/organise.js";
-import { addAnnounced, forgetAnnounced, isAnnounced, startAnnounced } from "./announced.js";
+import { addAnnounced, announcedAs, forgetAnnounced, startAnnounced } from "./announced.js";
 import { beacon, dueAt, known, now, on } from "./beacon.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button } from "./files.js";
@@ -99,7 +99,8 @@ async function makeDraw(url: string, twinIsMeant: boolean): Promise<void> {
     else {
       const planned = await (verifier?.run("planDraw", known(), order) ??
         runOnce(form.series ? "planSeries" : "planDraw", known(), order));
-      if (!announced && isAnnounced(planned.id)) throw new Error("you have announced this lotto, so load its bets");
+      if (!announced && announcedAs(JSON.parse(planned.plan)))
+        throw new Error("you have announced this lotto, so load its bets");
       if (!twinIsMeant && !announced && hasTwin(planned)) return askAboutTwin();
       await addDraw(planned);
       forgetAnnounced(planned.id);

@@ -90,7 +90,7 @@ function missing(report: Report, known: Knowledge): string | undefined {
     if (known.chainSource === "mirror") return MIRRORS_WORD;
     if (!report.late || known.hadId) return undefined;
     return (
-      `Its plan reached the chain only after its closing time, ${closes(report)}, as a lotto’s does. So the chain ` +
+      `Its plan reached the chain only after its closing time, ${closes(report)}, and no announcement came before. So the chain ` +
       "cannot show that this ID existed by then. It counts only if you had it before that time, as on a ticket."
     );
   }
@@ -362,6 +362,8 @@ function steps(report: Report, known: Knowledge): Step[] {
         "The plan was registered before anybody could know the value, and no other counts for its ID.",
       ]);
     all.push(["good", "Its round is after the closing time."]);
+    if (report.announced)
+      all.push(["good", `The chain held this ID by ${moment(report.announced)}, before it closed.`]);
     const word = known.hadId && " You have said that you had its ID in time.";
     if (report.late)
       all.push([word ? "plain" : "warn", "The plan reached the chain only when the draw had closed.", word]);

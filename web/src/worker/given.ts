@@ -120,8 +120,8 @@ export async function readFiles(report: Report, files: File[]): Promise<Piece[]>
       throw unknown("it has over 500 MB, which is more than this page can read; the command can check it");
     }
     const standing = Object.assign(report.files[i], { kind: kindOf(bytes, file.name) });
-    const lines = standing.kind === "list" ? linesOfTicket(bytes) : [];
-    if (lines.length > 0) {
+    const lines = linesOfTicket(bytes);
+    if (lines.length > 1) {
       standing.kind = "proof";
       pieces.push(...lines.map((text) => ({ bytes: utf8(text), name: file.name, standing })));
       continue;

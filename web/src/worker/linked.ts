@@ -73,13 +73,18 @@ export async function finalStamp(
 
 /** The receipt that a link's result stands for, or else the one that the list gives if none was given. */
 function impliedReceipt({ plan, hash, hidden, answer }: Report, { link, pieces }: Given, chain: Chain, round: Round) {
-  const { stamp } = answer!;
+  const [{ stamp }, { announcement }] = [answer!, verified];
   if (link.result) {
     const result = JSON.parse(unparse(parse(link.result)));
-    return [pieceOf(json({ plan_hash: hash, plan, result, ...proofOf(chain, round, stamp) }), "receipt")];
+    return [
+      pieceOf(
+        json({ plan_hash: hash, plan, result, ...proofOf(chain, round, stamp), announcement: announcement?.bytes }),
+        "receipt",
+      ),
+    ];
   }
   if (hidden || ofKind(pieces, "receipt").length > 0) return [];
-  return [pieceOf(json(draw.run(chain, plan!, round, verified.list, { stamp })), "receipt")];
+  return [pieceOf(json(draw.run(chain, plan!, round, verified.list, { stamp, announcement })), "receipt")];
 }
 
 /** Makes the draw on a file of proofs alone, so that nobody depends on the organiser to announce it. */
@@ -176,7 +181,9 @@ export async function followDraw(url: string, known: Known, id: string, fragment
     const { lotto = answer.rules.lotto, strata } = report.plan ?? {};
     const rules = { ...answer.rules, ...(lotto && { lotto }), ...(strata && { strata }) };
     Object.assign(report, { rules, hash: answer.plan, round: answer.round, due: +answer.due });
-    report.late = await isLate(client, answer.stamp);
+    verified.announcement = await draw.findAnnouncement(client, answer.stamp).catch(() => undefined);
+    report.announced = draw.announcedAt(chain, answer.stamp, verified.announcement)?.getTime();
+    report.late = !report.announced && (await isLate(client, answer.stamp));
 
     step = "list";
     if (answer.rules.entrants) refuseAnnouncements(given.pieces, id);

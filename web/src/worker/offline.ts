@@ -1,6 +1,7 @@
 // The check of some files by themselves. No server learns which draw they are of.
 import { readHandover } from "../../../js/src/beacon/handover.js";
 import { fromHex } from "../../../js/src/bytes.js";
+import { announcementOf } from "../../../js/src/draw/announcement.js";
 import * as draw from "../../../js/src/draw/index.js";
 import { drawsNumbers } from "../../../js/src/draw/plan.js";
 import { check, unknown } from "../../../js/src/errors.js";
@@ -34,11 +35,14 @@ function checkReaches(receipt: Uint8Array, newest: string): void {
 }
 
 /** A receipt does not say what its handovers changed, so a mirror is asked for that if there is one. */
-function isReceiptLate(receipt: Uint8Array, id: string, url?: string): Promise<boolean> {
-  const { info, lineage = [], stamp }: draw.Receipt = JSON.parse(new TextDecoder().decode(receipt));
+async function ageOf(receipt: Uint8Array, id: string, url?: string): Promise<Pick<Report, "late" | "announced">> {
+  const { info, lineage = [], stamp, announcement }: draw.Receipt = JSON.parse(new TextDecoder().decode(receipt));
   const chain = Chain.restore(JSON.stringify(info), info.chain);
   chain.extend(JSON.stringify({ handovers: lineage, total: 0 }));
-  return isLate(url ? new Client(chain, [url]) : { chain }, chain.verifyStamp(id, fromHex(stamp!)));
+  const own = chain.verifyStamp(id, fromHex(stamp!));
+  if (!announcement) return { late: await isLate(url ? new Client(chain, [url]) : { chain }, own) };
+  const earlier = chain.verifyStamp(announcementOf(chain.hash, own.claim)!, fromHex(announcement));
+  return { late: false, announced: +draw.announcedAt(chain, own, earlier)! };
 }
 
 export async function examine(
@@ -65,8 +69,8 @@ export async function examine(
     });
     const plan = Object.assign(report, read).plan!;
     Object.assign(report, { rules: plan, hash: draw.planHash(plan), id: plan.registration && draw.drawId(plan) });
-    const [receipt] = ofKind(pieces, "receipt");
-    if (receipt && report.id) report.late = await isReceiptLate(receipt.bytes, report.id, url);
+    for (const { bytes } of report.id ? ofKind(pieces, "receipt") : [])
+      if (!report.announced) Object.assign(report, await ageOf(bytes, report.id!, url));
 
     step = "list";
     await takeLists(report, pieces);

@@ -69,14 +69,17 @@ function scheduleOf(chain: Chain, order: Order): draw.Schedule {
   return { closes, wait: Math.max(0, chain.roundAt(at - 1) + 1 - earliestAfter(chain.lineage.params, +closes)) };
 }
 
-/** A lotto's plan with no bets, which has the ID that it will have with any. It is never signed. */
+/** A lotto's plan with no bets, which has the ID that it will have with any. Only its announcement is signed. */
 export function announce(known: Known, order: Order): Announced {
   const [chain, organiser] = [restore(known), draw.Organiser.load(order.keyFile)];
-  const plan = organiser.plan(chain, { ...order.choices, ...scheduleOf(chain, order) } as draw.Draw);
-  return { id: draw.drawId(plan), plan };
+  const schedule = scheduleOf(chain, order);
+  const ahead = draw.minutesAhead(chain, schedule.closes!, order.now);
+  const plan = organiser.plan(chain, { ...order.choices, ...schedule, ahead } as draw.Draw);
+  return { id: draw.drawId(plan), plan, ...(ahead > 0 && { unsent: organiser.announce(plan) }) };
 }
 
-export type Announced = { id: string; plan: draw.Plan };
+/** `unsent` is the signed announcement until the chain has answered, and `dated` says whether that was in time. */
+export type Announced = { id: string; plan: draw.Plan; unsent?: string; dated?: boolean };
 
 export function readAnnounced(file: string): Announced {
   const plan = draw.parsePlan(file);
@@ -88,7 +91,7 @@ export function readAnnounced(file: string): Announced {
 }
 
 function withBets(chain: Chain, organiser: draw.Organiser, announced: draw.Plan): draw.Plan {
-  const [{ title, drums = [], lotto }, { name, closes, wait }] = [announced, announced.registration!];
+  const [{ title, drums = [], lotto }, { name, closes, wait, ahead }] = [announced, announced.registration!];
   const plan = organiser.plan(chain, {
     method: "drums",
     title,
@@ -97,6 +100,7 @@ function withBets(chain: Chain, organiser: draw.Organiser, announced: draw.Plan)
     name,
     closes: new Date(closes),
     wait,
+    ahead,
     bets: plain.list,
   });
   check(

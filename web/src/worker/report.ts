@@ -1,6 +1,7 @@
 // What an examination tells the page, and what the worker keeps of it.
 import type * as draw from "../../../js/src/draw/index.js";
 import type { Imported, Tally } from "../../../js/src/importer/index.js";
+import type { Stamp } from "../../../js/src/index.js";
 import type { Series, TicketAnswer } from "../../../js/src/ticket/index.js";
 import type { Standing } from "./given.js";
 import type { Failure } from "./rounds.js";
@@ -29,6 +30,8 @@ export interface Report {
   due?: number;
   /** The plan reached the chain only when the draw had closed, so nothing shows that its ID is older. */
   late?: boolean;
+  /** When the chain held the ID, if it was announced by its closing time. It is then not late. */
+  announced?: number;
   randomness?: string;
   extra?: number;
   listMatches?: true;
@@ -59,6 +62,7 @@ const MOST_SHOWN = 1000;
 
 /** What this worker's examination has verified. `partial` means that the result is only the start of the draw. */
 export const verified: {
+  announcement?: Stamp;
   list?: draw.List;
   proofs?: draw.HiddenList;
   file?: Uint8Array;
