@@ -86,6 +86,9 @@ func printable(text []byte) error {
 	if len(text) > maxName {
 		return fmt.Errorf("is longer than %d bytes", maxName)
 	}
+	if isPlain(text) {
+		return nil
+	}
 	mayJoin := false
 	for _, r := range string(text) {
 		switch {
@@ -103,13 +106,25 @@ func printable(text []byte) error {
 	return nil
 }
 
+// isPlain finds printable ASCII, as nearly all of a long list is.
+func isPlain[Text string | []byte](text Text) bool {
+	for i := range len(text) {
+		if text[i]-' ' > '~'-' ' {
+			return false
+		}
+	}
+	return true
+}
+
 // Skeleton returns what printable text looks like. Two names with the same
 // skeleton are one name.
 func Skeleton(text string) string { return string(skeletonIn(nil, text)) }
 
 // skeletonIn is Skeleton for loops that cannot afford to allocate. It overwrites buffer.
 func skeletonIn(buffer []byte, text string) []byte {
-	if strings.ContainsFunc(text, isJoiner) {
+	if isPlain(text) && !strings.Contains(text, "  ") {
+		return append(buffer[:0], strings.Trim(text, " ")...)
+	} else if strings.ContainsFunc(text, isJoiner) {
 		text = strings.Join(strings.FieldsFunc(text, isJoiner), "")
 	}
 	decomposed := decompose(buffer[:0], text)

@@ -18,6 +18,22 @@ func betIn(w row) string {
 
 func ticketKey(bet string) string { return keysOf(TicketOf(bet), true)[0] }
 
+// repeatedIn marks the rows that share a ticket with another, or a whole bet if a ticket may have several.
+func (r *reading) repeatedIn(rows []row) []bool {
+	isRepeated := make([]bool, len(rows))
+	keyAt := func(at int) [2]string {
+		key := keysOf(betIn(rows[at]), false)[0]
+		if !r.game.Lotto.Lines {
+			key = ticketKey(key)
+		}
+		return [2]string{key, key}
+	}
+	for _, p := range repeatsAmong(len(rows), keyAt) {
+		isRepeated[p.at], isRepeated[p.first] = true, true
+	}
+	return isRepeated
+}
+
 // betsIn takes the row on which each ticket came before these rows, and adds to that.
 func (r *reading) betsIn(rows []row, tickets map[string]int) []Entry {
 	lotto, bets, spare := NewLotto(r.game), make([]Entry, 0, len(rows)), make([]int64, 0, 32)
@@ -27,7 +43,8 @@ func (r *reading) betsIn(rows []row, tickets map[string]int) []Entry {
 	if lotto.isKeno && !r.former {
 		doubt = lotto.kenoDoubts(rows)
 	}
-	for _, w := range rows {
+	isRepeated, hasEarlier := r.repeatedIn(rows), len(tickets) > 0
+	for at, w := range rows {
 		name := betIn(w)
 		unfit := draw.CheckText(name)
 		if unfit == nil && isFormula(name) {
@@ -37,12 +54,16 @@ func (r *reading) betsIn(rows []row, tickets map[string]int) []Entry {
 			(unfit != nil && !r.admits(w, "name", "the bet "+unfit.Error(), "")) {
 			continue
 		}
-		line := keysOf(name, false)[0]
-		ticket := ticketKey(line)
 		_, _, fault := lotto.read(spare, name)
 		if fault == nil {
 			fault = doubt(w)
 		}
+		if fault == nil && !isRepeated[at] && !hasEarlier {
+			bets = append(bets, Entry{w.number, name, 1})
+			continue
+		}
+		line := keysOf(name, false)[0]
+		ticket := ticketKey(line)
 		kind, keeping, earlier := "bet", "the game's rules allow it", tickets[ticket]
 		if earlier == 0 {
 			tickets[ticket] = w.number

@@ -127,7 +127,7 @@ func (l *Lotto) cutStake(words string) (rest string, stake uint64, _ error) {
 		digits = digits[1:]
 	}
 	stake, err := strconv.ParseUint(digits, 10, 53)
-	isRefund := start > 1 && words[start-1] == '-' && (l.between[words[start-2]] || words[start-2] == '-')
+	isRefund := start > 1 && words[start-1] == '-' && l.between[words[start-2]]
 	if err != nil || stake == 0 || isRefund {
 		return "", 0, errStake
 	} else if !hasX && l.least < l.most {

@@ -1,6 +1,8 @@
 #!/usr/bin/env bash
 # Times a 6/49 with a bonus ball, system bets and stakes, on a devnet of its own: lotto.sh TALLYGLASS BETS
+# It also times the relay, a sample with strata and, if js/ is built, TypeScript.
 set -euo pipefail
+root=$(realpath "$(dirname "$0")/../..") calls=${CALLS:-127.0.0.1:8071}
 program=$(realpath "$1") count=$2 work=$(mktemp -d) started=()
 trap 'kill "${started[@]}"; wait; rm -rf "$work"' EXIT
 cd "$work"
@@ -44,3 +46,26 @@ timed "its proofs, from the index" "$program" draw prove --index plan.index --ti
 mv out proofs.json
 timed "one ticket, from its proofs" "${winners[@]}" --proof proofs.json
 grep '^bet' out | cmp - expected
+
+echo "Through a relay, from Python:"
+"$program" relay "${on[@]}" --http 127.0.0.1:0 --calls "$calls" --office office >relay.log 2>&1 &
+started+=($!)
+curl -fs --retry 60 --retry-all-errors --retry-delay 1 "http://$calls/next" -d '{}' >/dev/null
+python3 "$root/examples/lotto/lotto.py" "http://$calls" bets.txt >/dev/null
+
+if [ -d "$root/js/dist" ]; then
+	echo "In TypeScript:"
+	node "$root/js/test/bench-lotto.js" "$CHAIN" receipt.json bets.txt proofs.json
+fi
+
+echo "A sample of 5,000 in 50 strata, from a batch for each 100 bets, with 500 ballots in each on average:"
+awk -v n="$count" 'BEGIN { print "County,Batch,Ballots"
+	for (i = 0; i < n / 100 || i < 500; i++) printf "C%02d,B%d,%d\n", i % 50, i, 1 + rand() * 1000 }' >manifest.csv
+mapfile -t strata < <(seq -f '--stratum=C%02g=100' 0 49)
+timed "commit" "$program" draw commit "${on[@]}" --unregistered --in 15s --out sample.json "${strata[@]}" --extensions 5000 \
+	--entrants manifest.csv --name-column County --name-column Batch --weight-column Ballots
+hash=$(cat out)
+grep '^entrants' err
+"$program" draw run "${on[@]}" --entrants manifest.csv --extend 5000 --out drawn.json sample.json >/dev/null 2>&1
+timed "verify, with the extension" "$program" draw verify --chain "$CHAIN" --plan "$hash" --entrants manifest.csv drawn.json
+[ ! -d "$root/js/dist" ] || node "$root/js/test/bench-lotto.js" "$CHAIN" drawn.json sample.list.csv

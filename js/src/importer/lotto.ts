@@ -26,7 +26,8 @@ type Marks = { numbers: number[]; stake: number };
 export class Lotto {
   readonly #drums: readonly Drum[];
   readonly #rules: LottoRules;
-  readonly #between: RegExp;
+  /** By their codes, the signs that may stand between numbers. */
+  readonly #between = new Uint8Array(1 << 16);
   /** Of the numbers in a bet. */
   readonly #least: number;
   readonly #most: number;
@@ -35,7 +36,8 @@ export class Lotto {
 
   constructor({ count = 0, range, drums = range ? [{ count, ...range }] : [], lotto = {} }: Game) {
     [this.#drums, this.#rules] = [drums, lotto];
-    this.#between = drums.some((drum) => drum.min < 0) ? /[ ,;|+/:"]+/ : /[ ,;|+/:"-]+/;
+    for (const sign of ` ,;|+/:"${drums.some((drum) => drum.min < 0) ? "" : "-"}`)
+      this.#between[sign.charCodeAt(0)] = 1;
     const all = drums.reduce((sum, drum) => sum + drum.count, 0);
     this.#later = all - (drums[0]?.count ?? 0);
     this.#most = Math.max(all, this.#later + (lotto.system ?? 0));
@@ -54,7 +56,10 @@ export class Lotto {
 
   /** All that follows a bet's ticket. */
   wordsOf(bet: string): string[] {
-    return bet.slice(firstWord(bet).length).split(this.#between).filter(Boolean);
+    const spaced = bet
+      .slice(firstWord(bet).length)
+      .replace(/\W/g, (sign) => (this.#between[sign.charCodeAt(0)] ? " " : sign));
+    return spaced.split(" ").filter(Boolean);
   }
 
   /** Why a bet does not fit the game, if it does not. */
@@ -63,22 +68,52 @@ export class Lotto {
     return typeof marks === "string" ? marks : undefined;
   }
 
+  /** Where a bet's last word begins and ends, which is no sooner than `from`. */
+  #lastWord(bet: string, from: number): [start: number, end: number] {
+    let end = bet.length;
+    while (end > from && this.#between[bet.charCodeAt(end - 1)]) end--;
+    let start = end;
+    while (start > from && !this.#between[bet.charCodeAt(start - 1)]) start--;
+    return [start, end];
+  }
+
+  /** It makes no string of a word, since there may be a hundred million. */
+  #numbersIn(bet: string, from: number, to: number): number[] | string {
+    const numbers: number[] = [];
+    for (let start = from, end = from; start < to; start = ++end) {
+      let number = 0;
+      let digits = 0;
+      for (; end < to && !this.#between[bet.charCodeAt(end)]; end++) {
+        const digit = bet.charCodeAt(end) - 48;
+        if (digit < 0 || digit > 9) continue;
+        number = 10 * number + digit;
+        digits++;
+      }
+      if (end === start) continue;
+      const isNegative = bet[start] === "-";
+      if (digits === 0 || digits > 16 || digits < end - start - +isNegative)
+        return `${quote(bet.slice(start, end))} is no number, and a bet is one word for its ticket and then its numbers`;
+      numbers.push(isNegative ? -number : number);
+    }
+    return numbers;
+  }
+
   #read(bet: string): Marks | string {
-    const words = this.wordsOf(bet);
-    let stake = 0;
+    const from = firstWord(bet).length;
+    let [to, stake] = [bet.length, 0];
     if (this.hasStakes) {
-      const [, x, digits] = /^(x?)(\d+)$/i.exec(words.pop() ?? "") ?? [];
-      const isRefund = /[ ,;|+/:"-]-x?\d+[ ,;|+/:"-]*$/i.test(bet);
-      stake = Number(digits);
-      if (!(stake >= 1 && stake < 2 ** 53) || isRefund)
+      const [start, end] = this.#lastWord(bet, from);
+      const hasX = bet[start] === "x" || bet[start] === "X";
+      const digits = bet.slice(start + +hasX, end);
+      const isRefund = bet[start - 1] === "-" && start > from + 1 && this.#between[bet.charCodeAt(start - 2)];
+      [to, stake] = [start, Number(digits)];
+      if (!/^\d+$/.test(digits) || stake < 1 || stake >= 2 ** 53 || isRefund)
         return "its last word is no stake, which is a whole number from 1, as in x2 or, in cents, x250";
-      if (!x && this.#least < this.#most)
+      if (!hasX && this.#least < this.#most)
         return "its stake must have an x before it, as in x2, or it could be one more of its numbers";
     }
-    const stray = words.find((word) => !/^-?\d{1,16}$/.test(word));
-    if (stray !== undefined)
-      return `${quote(stray)} is no number, and a bet is one word for its ticket and then its numbers`;
-    const numbers = words.map(Number);
+    const numbers = this.#numbersIn(bet, from, to);
+    if (typeof numbers === "string") return numbers;
     const fault = this.#faultIn(numbers);
     if (fault) return fault;
     if (stake > 0 && stake * Math.max(1, choose(numbers.length - this.#later, this.#drums[0].count)) > MOST_STAKED)
@@ -132,13 +167,18 @@ export class Lotto {
     return this.winsOf(bet, result)[0];
   }
 
+  /** A number is far quicker to look up, and serves for a lone drum. */
+  #keyOf({ marked, bonus, right }: Score): number | string {
+    return right.length > 1 ? `${marked} ${bonus} ${right}` : (marked * (this.#most + 1) + right[0]) * 4 + bonus;
+  }
+
   /** Judges all the bets of a list. Those with one score have the same classes, so these are worked out once. */
   tally(bets: Iterable<{ readonly name: string }>, result: Result): Tally {
-    const scores = new Map<string, { wins: Win[]; bets: number; staked: number }>();
+    const scores = new Map<number | string, { wins: Win[]; bets: number; staked: number }>();
     for (const { name } of bets) {
       const marks = this.#read(name);
       const score = typeof marks === "string" ? undefined : this.#score(marks.numbers, result);
-      const key = score ? `${score.marked} ${score.bonus} ${score.right}` : "";
+      const key = score ? this.#keyOf(score) : "";
       let same = scores.get(key);
       same ??= { wins: score ? winsFor(this.#drums, this.#rules, score) : [UNREAD], bets: 0, staked: 0 };
       if (same.bets++ === 0) scores.set(key, same);
