@@ -140,6 +140,10 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Reading what people see](reading-what-people-see.md)
 - [Roles, counts, typed tickets, and bets at any size](asking-before-drawing.md)
 - [Running a lotto](running-a-lotto.md)
+- [Bonus balls, system bets and an index of tickets](bonus-balls.md)
+- [Draws through the relay](draws-through-the-relay.md)
+- [Strata from a manifest](strata.md)
+- [Announcing an ID](announcing-an-id.md)
 - [Ten million entrants](ten-million-entrants.md)
 - [The page](page.md)
 - [A whole draw on the page](draws-on-the-page.md) (version 2, partly replaced)
@@ -311,6 +315,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PH4](bugs/PH4-role-taken-for-a-title.md) | An entrant with a role was taken for the header | fixed | a tester |
 | [PH5](bugs/PH5-counts-are-drawn.md) | The counts of groups were drawn | fixed | a tester |
 | [PH6](bugs/PH6-typed-tickets-and-broken-cells.md) | Typed tickets were ignored, and a pasted cell gave two entrants | fixed | a tester |
+| [US3](bugs/US3-bonus-and-system-bets-get-no-class.md) | A bonus game's bets and system bets got no class | fixed | a tester |
 | [US2](bugs/US2-large-file-of-bets-is-not-checked.md) | A large file of bets was bound unchecked | fixed | a tester |
 | [PG1](bugs/PG1-header-drawn.md) | A header or a footer was drawn | fixed | a tester |
 | [PG2](bugs/PG2-one-word-chooses-the-column.md) | One known word chose the wrong column | fixed | a tester |
@@ -782,6 +787,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PH1](bugs/PH1-true-file-is-red.md) | The organiser's own file was called false | fixed | a tester |
 | [PH2](bugs/PH2-last-receipt-wins.md) | An item of a sample's extension "was not drawn" | fixed | a tester |
 | [PH3](bugs/PH3-earlier-draw-stays-behind.md) | A true draw was red after another had been checked | fixed | a tester |
+| [PH7](bugs/PH7-honest-lotto-not-shown-fair.md) | An honest lotto was not shown to be fair | fixed for an announced ID | a tester |
 | [PH8](bugs/PH8-changed-name-gets-a-wrong-reason.md) | A changed name was blamed on a header or a carriage return | fixed | a tester |
 | [PH9](bugs/PH9-named-link-names-nobody.md) | The link with the winners' names showed none | fixed in part | a tester |
 | [PH11](bugs/PH11-second-draw-skips-the-warning.md) | No warning came of more winners than entrants | fixed | a tester |

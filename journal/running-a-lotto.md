@@ -32,7 +32,7 @@ The rest would need an importer that holds no rows, which the search for sums fo
 
 A plan binds no table of prizes, and adding one would have changed the IDs on tickets. So a class is only how many numbers are right in each drum, and the organiser names the classes that win.
 A name that the game cannot have is refused, since a slip would otherwise read as "nobody won". A bet that the organiser kept though it does not fit the game is always listed, as unread.
-Guessing at it could take a part of its ticket for a number. Bonus balls and system bets are therefore left to the organiser.
+Guessing at it could take a part of its ticket for a number. Bonus balls and system bets were therefore left to the organiser, until [a plan could state them](bonus-balls.md).
 
 ## On the page
 

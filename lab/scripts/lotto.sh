@@ -26,7 +26,7 @@ last=$(tail -n 1 bets.txt | cut -d ' ' -f 1)
 
 "$program" devnet --members 4 --preset draws --dir net >net.log 2>&1 &
 started+=($!)
-until grep -q '^round 2 ' net.log; do kill -0 "${started[0]}" && sleep 0.5; done
+until grep -qs '^round 2 ' net.log; do kill -0 "${started[0]}" && sleep 0.5; done
 eval "$(grep -m 1 'export URL=' net.log)"
 on=(--url "$URL" --chain "$CHAIN")
 game=(--drum "6 of 49" --bonus 1 --system 12 --stakes --lines --prizes "6,5+B,5,4,3" --closes "$(date -u '+%F %H:%M UTC')")

@@ -167,11 +167,8 @@ function testsIn(brand, start) {
       await sees(page, "#outcome", /Bonus, from drum 1.*The chain held this ID by/s);
       const proofs = [0, 2].map((at) => JSON.stringify(draw.proveEntry(plan, bets, bets.nameAt(at))));
       await drop(page, { "ticket.json": proofs.join("\n") });
-      await sees(
-        page,
-        "#outcome",
-        /x5 is on the list.*prize for 1\+B with 2 combinations, with a stake of 10.*x2 is on/s,
-      );
+      await sees(page, "#outcome", /x5 is on the list.*prize for 1\+B with 2 combinations, with a stake of 10/);
+      await sees(page, "#outcome", /x2 is on the list.*prize for 1\+B with 2 combinations, with a stake of 4/);
 
       const announcement = await draw.findAnnouncement(client, stamp);
       const receipt = draw.run(chain, plan, await client.wait(stamp.round), bets, { stamp, announcement });
