@@ -16,6 +16,7 @@ type Result struct {
 	Bracket    []Match   `json:"bracket,omitempty"` // the first round, from top to bottom
 	Integers   []int64   `json:"integers,omitempty"`
 	Drums      [][]int64 `json:"drums,omitempty"` // each drum's integers, in the order drawn
+	Bonus      []int64   `json:"bonus,omitempty"` // the first drum's bonus balls
 }
 
 var errNullDrum = errors.New("a drum's result is a list of integers, and never null")
@@ -54,7 +55,9 @@ func (p *Plan) result(below chooser, l *List, extra uint64) (r Result) {
 		winners := min(p.Count, p.Entrants.Count)
 		r.Winners, r.Alternates = l.names(drawn[:winners]), l.names(drawn[winners:])
 	case Sample:
-		if p.Replacement || p.Entrants.Weight > p.Entrants.Count {
+		if len(p.Strata) > 0 {
+			r.Sample = below.stratified(p, l, extra)
+		} else if p.Replacement || p.Entrants.Weight > p.Entrants.Count {
 			r.Sample = l.names(below.pickWeighted(p.Count+extra, l, p.Replacement))
 		} else {
 			r.Sample = l.names(below.pick(p.Count+extra, p.Entrants.Count))
@@ -66,9 +69,10 @@ func (p *Plan) result(below chooser, l *List, extra uint64) (r Result) {
 	case Integers:
 		r.Integers = below.integers(p.Count, *p.Range)
 	case Drums:
-		for _, drum := range p.Drums {
+		for _, drum := range p.drums() {
 			r.Drums = append(r.Drums, below.integers(drum.Count, drum.Range))
 		}
+		r.Drums, r.Bonus = p.withoutBonus(r.Drums)
 	}
 	return r
 }

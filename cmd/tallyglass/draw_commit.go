@@ -23,23 +23,23 @@ import (
 
 type commitFlags struct {
 	servers
-	given        func(flag string) bool
-	list         listFlags
-	plain        []byte // the plain list, if the organiser's file is not one
-	rules        draw.Rules
-	drums        []string
-	span         draw.Range
-	extensions   []uint
-	key, name    string
-	closes       string
-	in, at       string
-	out          string
-	announced    string
-	toPublish    bool // the organiser has been told that there is still time to publish the ID
-	unregistered bool
-	dryRun, yes  bool
-	round        uint64
-	lastFault    atomic.Pointer[client.ServerError]
+	given         func(flag string) bool
+	list          listFlags
+	plain         []byte // the plain list, if the organiser's file is not one
+	rules         draw.Rules
+	drums, strata []string
+	span          draw.Range
+	extensions    []uint
+	key, name     string
+	closes        string
+	in, at        string
+	out           string
+	announced     string
+	toPublish     bool // the organiser has been told that there is still time to publish the ID
+	unregistered  bool
+	dryRun, yes   bool
+	round         uint64
+	lastFault     atomic.Pointer[client.ServerError]
 }
 
 func drawCommitCommand() *cobra.Command {
@@ -97,6 +97,9 @@ func (f *commitFlags) addFlags(cmd *cobra.Command) {
 	flags.Uint64Var(&f.rules.Count, "winners", 0, "draw `N` winners")
 	flags.Uint64Var(&f.rules.Alternates, "alternates", 0, "  and then `N` ranked alternates")
 	flags.Uint64Var(&f.rules.Count, "sample", 0, "draw a sample of `N`")
+	flags.Bool("each-ticket", false, "  of single tickets, such as the ballots of a manifest's batches")
+	flags.StringArrayVar(&f.strata, "stratum", nil,
+		"or of so many tickets from the names that begin so, as in `NAME=N`; repeat it for each stratum")
 	flags.UintSliceVar(&f.extensions, "extensions", nil,
 		"  which \"run --extend\" may lengthen by one of these `NUMBERS`, such as 30,80")
 	flags.BoolVar(&f.rules.Replacement, "with-replacement", false, "  in which an entrant may come up again")
@@ -109,8 +112,12 @@ func (f *commitFlags) addFlags(cmd *cobra.Command) {
 	flags.BoolVar(&f.span.Distinct, "distinct", false, "  all different")
 	flags.StringArrayVar(&f.drums, "drum", nil,
 		"draw `NUMBERS` such as \"5 of 69\" or \"3 of 0..9 with replacement\"; repeat it for each drum")
+	addLottoFlags(flags, &f.rules.Lotto)
 	flags.StringVar(&f.closes, "closes", "",
 		"the `TIME` at which entries close, such as \"2030-01-31 19:00 Europe/Berlin\" (default: as soon as possible)")
+	// Announcing lets checkers date a lotto's ID, a gain that has no figure. It is off because the same flags then no
+	// longer give the same ID. Turn it on for any ID that goes on tickets. See journal/announcing-an-id.md.
+	flags.Bool("announce", false, "put the ID on the chain before sales open, so that checkers can date it")
 	flags.StringVar(&f.in, "in", "", "draw no sooner than this `DELAY` after closing, such as 10m, 48h or 7d")
 	flags.StringVar(&f.at, "at", "", "or no sooner than this `TIME`")
 	flags.StringVar(&f.out, "out", "plan.json", "the plan's `FILE`, which is never overwritten")
@@ -148,6 +155,8 @@ func (f *commitFlags) checkKind() error {
 	registering := []string{"name", "closes", "bets", "draw", "key", "dry-run"}
 	if i := slices.IndexFunc(registering, f.given); i >= 0 && f.unregistered {
 		return fmt.Errorf("--%s does not go with --unregistered", registering[i])
+	} else if f.given("announce") && !f.given("draw") {
+		return errors.New(`it is "draw id" that announces an ID; give that ID here with --draw`)
 	} else if f.given("round") && !f.unregistered {
 		return errors.New("--round goes only with --unregistered; give a registered draw a time with --at")
 	}
@@ -200,6 +209,7 @@ func (f *commitFlags) write(plan *draw.Plan) error {
 
 func (f *commitFlags) describeNewPlan(w io.Writer, plan *draw.Plan, list *draw.List) {
 	describePlan(w, plan)
+	describeStrata(w, plan, list)
 	if f.plain != nil {
 		fmt.Fprintf(w, "binds     the plain list %s; keep it, and publish it unless it is private\n", f.plainPath(plan))
 	} else if list != nil {

@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	_ "time/tzdata" // for --at, on a machine that has no zone files
 
+	"github.com/spf13/pflag"
+
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/draw/importer"
 )
 
 // This file turns the flags of "draw commit" into the method of a plan.
@@ -29,11 +33,14 @@ func (f *commitFlags) oneOf(names ...string) (chosen string, err error) {
 }
 
 func (f *commitFlags) chooseMethod() error {
-	method, err := f.oneOf("winners", "sample", "shuffle", "bracket", "integers", "drum")
+	method, err := f.oneOf("winners", "sample", "stratum", "shuffle", "bracket", "integers", "drum")
 	if err != nil {
 		return err
 	}
 	f.rules.Method = draw.Method(method)
+	if err := f.chooseStrata(); err != nil {
+		return err
+	}
 	for _, extra := range f.extensions {
 		f.rules.Extensions = append(f.rules.Extensions, uint64(extra))
 	}
@@ -63,7 +70,43 @@ func (f *commitFlags) chooseMethod() error {
 	case numbers && layout >= 0 && !f.given("bets"):
 		return fmt.Errorf("--%s goes only with --entrants", answerFlags[layout])
 	}
+	return checkGame(f.rules)
+}
+
+func (f *commitFlags) chooseStrata() error {
+	for _, text := range f.strata {
+		at := strings.LastIndexByte(text, '=')
+		count, err := strconv.ParseUint(strings.TrimSpace(text[at+1:]), 10, 64)
+		if at < 0 || err != nil {
+			return fmt.Errorf(`write a --stratum as its name and how many to draw, such as "North=20", not %q`, text)
+		}
+		f.rules.Method = draw.Sample
+		f.rules.Strata = append(f.rules.Strata, draw.Stratum{Name: importer.Tidy(text[:at]), Count: count})
+	}
+	if f.given("each-ticket") && f.rules.Method != draw.Sample {
+		return errors.New("--each-ticket goes only with --sample")
+	} else if f.given("each-ticket") && f.given("sample") {
+		f.rules.Count, f.rules.Strata = 0, []draw.Stratum{{Count: f.rules.Count}}
+	}
 	return nil
+}
+
+func addLottoFlags(flags *pflag.FlagSet, l *draw.Lotto) {
+	flags.Uint64Var(&l.Bonus, "bonus", 0, "  and then `N` bonus balls from the first drum")
+	flags.Uint64Var(&l.System, "system", 0, "  in which a system bet may mark up to `N` numbers")
+	flags.BoolVar(&l.Stakes, "stakes", false, "  and each bet ends in its stake, such as x2")
+	flags.BoolVar(&l.Lines, "lines", false, "  and a ticket may have several lines")
+	flags.StringSliceVar(&l.Prizes, "prizes", nil, "  and these `CLASSES` win, best first, such as 6,5+B,5,4,3")
+}
+
+// checkGame comes before any bet is read by a lotto's rules.
+func checkGame(rules draw.Rules) error {
+	if rules.Lotto.IsZero() {
+		return nil
+	} else if rules.Method != draw.Drums {
+		return errors.New("--bonus, --system, --stakes, --lines and --prizes go only with --drum")
+	}
+	return rules.CheckGame()
 }
 
 const withReplacement = " with replacement"

@@ -9,6 +9,7 @@ import { closingTime } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
 import { isBatch, readSeries } from "../ticket/claims.js";
 import { ListError, readTitles } from "./file.js";
+import { withTraits } from "./label.js";
 import { guessLayout, type Layout, PLAIN } from "./layout.js";
 import type { List } from "./list.js";
 import { type Outcome, outcomeOf } from "./methods.js";
@@ -40,13 +41,13 @@ interface Registered {
 const MOST_DRAWN = 1000;
 
 /** What a claim says to draw. It is refused as invalid if it is senseless. */
-export function rulesOf({ numbers, root, layout, count, weight }: Claim): Rules {
+export function rulesOf({ label, numbers, root, layout, count, weight }: Claim): Rules {
   check(count > 0 || (weight === 0 && !/[^0]/.test(root + layout)), "it has a list with nobody on it");
   const entrants = count > 0 && { count, weight, root };
   const rules = withoutDefaults({ ...decodeNumbers(fromHex(numbers)), entrants }) as Rules;
   checkRules(rules, { registered: true });
   check(toHex(encodeNumbers(rules)) === numbers, "its numbers are not written in the one way that is allowed");
-  return rules;
+  return withTraits(rules, label);
 }
 
 /** The answer that a verified stamp gives, with the draw's verified round if that has come. */
@@ -88,6 +89,8 @@ export async function find(client: Client, id: string, options: CallOptions = {}
   }
 }
 
+export const NEEDS_PLAN = "the draw has strata, which only its plan or its receipt names, so add one of those";
+
 /** A table with many columns can be read in more ways than are worth trying. These take about a second. */
 const MOST_LAYOUTS = 100_000;
 
@@ -121,7 +124,9 @@ function* layoutsOf(file: string | Uint8Array): Generator<Layout> {
  * Reads a list, and checks that it is a claim's, for a reader who lacks the plan. A claim has only a hash of the layout,
  * so this tries those that the file allows. If none has that hash it fails as `unknown`, and checkList needs the plan.
  */
-export function findList({ layout: wanted, count, weight, root }: Claim, file: string | Uint8Array): List {
+export function findList(claim: Claim, file: string | Uint8Array): List {
+  const { layout: wanted, count, weight, root } = claim;
+  if (rulesOf(claim).stratified) throw unknown(NEEDS_PLAN);
   let tried = 0;
   for (const layout of layoutsOf(file)) {
     if (toHex(layoutHash(layout)) === wanted) return checkList({ entrants: { ...layout, count, weight, root } }, file);

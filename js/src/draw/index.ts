@@ -1,4 +1,5 @@
 // Fair draws from a round, as docs/DRAWS.md defines them.
+export { announcedAt, findAnnouncement, minutesAhead } from "./announcement.js";
 export { type Entrant, ListError, readTitles } from "./file.js";
 export { type Answer, answerOf, find, findList } from "./find.js";
 export {
@@ -12,6 +13,7 @@ export {
 } from "./hidden.js";
 export { type Format, guessLayout, type Layout } from "./layout.js";
 export { List } from "./list.js";
+export type { LottoRules } from "./lotto.js";
 export type { Match, Outcome, Result } from "./methods.js";
 export { Organiser, type Schedule, soonestClosing } from "./organiser.js";
 export {
@@ -39,4 +41,5 @@ export {
   UnprovenError,
   verifyReceipt,
 } from "./receipt.js";
+export type { Stratum } from "./strata.js";
 export { parseDelay, parseTime } from "./time.js";

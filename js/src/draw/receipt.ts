@@ -18,13 +18,16 @@ import {
   string,
   unparse,
 } from "../json.js";
+import { readClaim } from "../registry/claim.js";
 import { parseId } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
+import { announcedAt, announcementOf } from "./announcement.js";
 import { readAlike } from "./layout.js";
 import { List } from "./list.js";
 import { type Match, type Result, resultOf } from "./methods.js";
 import {
   checkPlan,
+  claimBytes,
   drawId,
   drawsNumbers,
   filled,
@@ -35,6 +38,7 @@ import {
   planHash,
   planShape,
 } from "./plan.js";
+import { urnsOf } from "./strata.js";
 
 /** A draw and all that is needed to check it, but for the list. JSON.stringify gives its file. */
 export interface Receipt {
@@ -49,6 +53,8 @@ export interface Receipt {
   readonly lineage?: readonly string[];
   /** It is there exactly if the plan has a registration. */
   readonly stamp?: string;
+  /** The stamp which shows that the chain held the ID by its closing time, if it was announced. */
+  readonly announcement?: string;
 }
 
 /** A list, or its file, which is then read in the plan's layout. */
@@ -89,7 +95,7 @@ const match: Shape<Match> = (value, where) => {
 };
 
 const names = filled(string);
-const FIELDS = ["winners", "alternates", "sample", "order", "bracket", "integers", "drums"] as const;
+const FIELDS = ["winners", "alternates", "sample", "order", "bracket", "integers", "drums", "bonus"] as const;
 export const resultShape = object<Result>(
   {
     winners: names,
@@ -99,6 +105,7 @@ export const resultShape = object<Result>(
     bracket: filled(match),
     integers: filled(signed),
     drums: filled(array(signed)),
+    bonus: filled(signed),
   },
   FIELDS,
 );
@@ -114,8 +121,9 @@ const receiptShape = object<Omit<Receipt, "round"> & { round: string }>(
     info: infoShape,
     lineage: filled(anyHex),
     stamp: given(anyHex),
+    announcement: given(anyHex),
   },
-  ["extra", "lineage", "stamp"],
+  ["extra", "lineage", "stamp", "announcement"],
 );
 
 /** Checks that a plan is for the chain that you trust. Given a Chain, it checks the due time too. */
@@ -157,6 +165,20 @@ function stampToCheck(plan: Plan, stamp?: string) {
   return stamp ? { id: drawId(plan), bytes: fromHex(stamp) } : undefined;
 }
 
+function announcementToCheck(plan: Plan, announcement?: string) {
+  if (announcement === undefined) return undefined;
+  const id = plan.registration && announcementOf(plan.chain, readClaim(fromHex(plan.chain), claimBytes(plan)));
+  check(id, "the plan names no announcement, so its receipt has none");
+  return { id, bytes: fromHex(announcement) };
+}
+
+function checkAnnounced(chain: Chain, stamp: Stamp, announcement: Stamp): void {
+  check(
+    announcedAt(chain, stamp, announcement),
+    "the announcement does not show the ID on the chain by its closing time",
+  );
+}
+
 /** Checks that a verified round is the plan's, which for a registered plan its verified stamp says. */
 function checkRound(plan: Plan, stamp: Stamp | undefined, round: Round, extra: number): void {
   if (stamp) {
@@ -175,7 +197,8 @@ function checkRound(plan: Plan, stamp: Stamp | undefined, round: Round, extra: n
 }
 
 /** Reads a list, and checks that it is the one that a plan was made for. */
-export function checkList({ entrants: planned }: Pick<Plan, "entrants">, entrants: Entrants): List {
+export function checkList(plan: Pick<Plan, "entrants" | "strata" | "replacement">, entrants: Entrants): List {
+  const planned = plan.entrants;
   check(planned, "the plan has no list");
   const list = entrants instanceof List ? entrants : new List(entrants, planned);
   check(list.format === planned.format, `the list was read as ${list.format}, and the plan's is ${planned.format}`);
@@ -186,6 +209,7 @@ export function checkList({ entrants: planned }: Pick<Plan, "entrants">, entrant
     list.root === planned.root,
     "the list is not the plan's: a name, a weight, another column or the order differs",
   );
+  urnsOf(plan, list); // which refuses a list that does not fit the strata
   return list;
 }
 
@@ -204,7 +228,7 @@ export function run(
   plan: Plan,
   round: Round,
   entrants?: Entrants,
-  { extra = 0, stamp }: { extra?: number; stamp?: Stamp } = {},
+  { extra = 0, stamp, announcement }: { extra?: number; stamp?: Stamp; announcement?: Stamp } = {},
 ): Receipt {
   if (!Number.isSafeInteger(extra) || extra < 0) throw new TypeError("extra is a whole number from 0 up");
   // These are plain objects, which could have come from anywhere.
@@ -214,9 +238,18 @@ export function run(
   const stamped = stampToCheck(plan, stamp?.bytes);
   stamp = stamped && chain.verifyStamp(stamped.id, stamped.bytes);
   checkRound(plan, stamp, round, extra);
+  const dated = announcementToCheck(plan, announcement?.bytes);
+  if (dated) checkAnnounced(chain, stamp!, chain.verifyStamp(dated.id, dated.bytes));
   const plan_hash = planHash(plan);
   const result = resultOf(plan, plan_hash, round.randomness, listOf(plan, entrants), extra);
-  return { plan_hash, plan, ...(extra > 0 && { extra }), result, ...proofOf(chain, round, stamp) };
+  return {
+    plan_hash,
+    plan,
+    ...(extra > 0 && { extra }),
+    result,
+    ...proofOf(chain, round, stamp),
+    ...(announcement && { announcement: announcement.bytes }),
+  };
 }
 
 /** @internal The part of a receipt that comes from the beacon. */
@@ -236,8 +269,12 @@ export function checkAllButResult(document: Document, trusted: string | Chain): 
   const own = within("the genesis", () => read(JSON.stringify(receipt.info), hash));
   const chain = trusted instanceof Chain ? trusted : own;
   const stamped = stampToCheck(plan, receipt.stamp);
-  const { round, stamp } = within("the beacon's proof", () => chain.verifyRoundWith(receipt.round, lineage, stamped));
+  const dated = announcementToCheck(plan, receipt.announcement);
+  const { round, stamp, earlier } = within("the beacon's proof", () =>
+    chain.verifyRoundWith(receipt.round, lineage, stamped, dated),
+  );
   checkRound(plan, stamp, round, extra);
+  if (earlier) checkAnnounced(chain, stamp!, earlier);
   return Object.freeze({ ...receipt, round });
 }
 

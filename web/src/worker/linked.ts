@@ -1,12 +1,13 @@
 // The draw behind an ID: what the chain holds for it at once, and its result when its round has come. The ID decides
 // the result. A link or a file can only add the title and the names, or be refused.
 import { concat, toHex, utf8 } from "../../../js/src/bytes.js";
+import { NEEDS_PLAN } from "../../../js/src/draw/find.js";
 import { drawPositions } from "../../../js/src/draw/hidden.js";
 import * as draw from "../../../js/src/draw/index.js";
 import { resultOf } from "../../../js/src/draw/methods.js";
 import { claimBytes, drawsNumbers } from "../../../js/src/draw/plan.js";
 import { proofOf } from "../../../js/src/draw/receipt.js";
-import { check } from "../../../js/src/errors.js";
+import { check, unknown } from "../../../js/src/errors.js";
 import { type Chain, Client, type Round, type Stamp, type Waiting } from "../../../js/src/index.js";
 import { parse, unparse } from "../../../js/src/json.js";
 import { isLate } from "./clock.js";
@@ -72,13 +73,18 @@ export async function finalStamp(
 
 /** The receipt that a link's result stands for, or else the one that the list gives if none was given. */
 function impliedReceipt({ plan, hash, hidden, answer }: Report, { link, pieces }: Given, chain: Chain, round: Round) {
-  const { stamp } = answer!;
+  const [{ stamp }, { announcement }] = [answer!, verified];
   if (link.result) {
     const result = JSON.parse(unparse(parse(link.result)));
-    return [pieceOf(json({ plan_hash: hash, plan, result, ...proofOf(chain, round, stamp) }), "receipt")];
+    return [
+      pieceOf(
+        json({ plan_hash: hash, plan, result, ...proofOf(chain, round, stamp), announcement: announcement?.bytes }),
+        "receipt",
+      ),
+    ];
   }
   if (hidden || ofKind(pieces, "receipt").length > 0) return [];
-  return [pieceOf(json(draw.run(chain, plan!, round, verified.list, { stamp })), "receipt")];
+  return [pieceOf(json(draw.run(chain, plan!, round, verified.list, { stamp, announcement })), "receipt")];
 }
 
 /** Makes the draw on a file of proofs alone, so that nobody depends on the organiser to announce it. */
@@ -89,10 +95,11 @@ function drawUnnamed(report: Report): void {
 }
 
 /** As much of a result as the claim alone gives: numbers, or places on a list that has no weights. */
-function drawWithoutList(report: Report, { numbers, positions, more }: draw.Outcome): void {
+function drawWithoutList(report: Report, { numbers, bonus, positions, more }: draw.Outcome): void {
   const { rules, hash, randomness } = report;
   verified.partial = more || !!report.extra;
-  if (numbers) return keepResult(report, rules!.drums ? { drums: numbers } : { integers: numbers[0] });
+  if (numbers)
+    return keepResult(report, rules!.drums ? { drums: numbers, ...(bonus && { bonus }) } : { integers: numbers[0] });
   if (!positions) return;
   const [entries, { method, count, entrants }] = [positions.map(entryAt), rules!];
   const alternates = entries.slice(count);
@@ -170,14 +177,20 @@ export async function followDraw(url: string, known: Known, id: string, fragment
     }));
     const answer = (report.answer = draw.answerOf(chain, stamp));
     if (answer.status !== "registered") return report;
-    Object.assign(report, { rules: answer.rules, hash: answer.plan, round: answer.round, due: +answer.due });
-    report.late = await isLate(client, answer.stamp);
+    // The ID fixes these too, but only the plan spells them out.
+    const { lotto = answer.rules.lotto, strata } = report.plan ?? {};
+    const rules = { ...answer.rules, ...(lotto && { lotto }), ...(strata && { strata }) };
+    Object.assign(report, { rules, hash: answer.plan, round: answer.round, due: +answer.due });
+    verified.announcement = await draw.findAnnouncement(client, answer.stamp).catch(() => undefined);
+    report.announced = draw.announcedAt(chain, answer.stamp, verified.announcement)?.getTime();
+    report.late = !report.announced && (await isLate(client, answer.stamp));
 
     step = "list";
     if (answer.rules.entrants) refuseAnnouncements(given.pieces, id);
     each(documentsIn(given.pieces), ({ standing }) =>
       check(standing.plan === answer.plan, "its plan has other entrants than the one that was registered for this ID"),
     );
+    if (rules.stratified && !strata && ofKind(given.pieces, "list").length > 0) throw unknown(NEEDS_PLAN);
     await takeLists(report, given.pieces);
     verified.file = ofKind(given.pieces, report.hidden ? "proofs" : "list").at(-1)?.bytes;
 
