@@ -301,7 +301,7 @@ stage_web() {
 stage_deploy() {
 	stage_build
 	promtool check config deploy/prometheus/prometheus.yml
-	promtool test rules deploy/prometheus/alerts_test.yml
+	promtool test rules deploy/prometheus/*_test.yml
 	go test -count 1 -run 'TestOperating|TestEveryDashboardQueryParses' ./cmd/tallyglass
 	local units unit complaints
 	units=$(mktemp -d)
