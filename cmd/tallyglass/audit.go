@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,6 +28,7 @@ type auditFlags struct {
 	chain, genesis, dir, depth string
 	urls                       []string
 	pinned                     bool // --chain was given, even if empty
+	afresh                     bool
 	rangeFlags
 }
 
@@ -46,6 +48,9 @@ not their signatures, which nobody keeps.
 Without --from and --to, it checks all that a server would take from a folder:
 the blocks whose rounds are still to come, and every copy of every record.
 
+After an interruption, the same command goes on where it stopped. It notes its
+place in your cache folder, and forgets it at a verdict.
+
 Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be made.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -54,6 +59,8 @@ Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be
 			if errors.Is(err, store.ErrDamaged) {
 				return invalid{fmt.Errorf("%w; if the folder is your own, start its member or mirror, which repairs it; "+
 					"if not, run restore and then audit it again", err)}
+			} else if err != nil && cmd.Context().Err() != nil {
+				return errors.New("interrupted; run the same command again to go on")
 			} else if errors.Is(err, audit.ErrNotKept) {
 				return fmt.Errorf("%w; try a later --from or a lesser --depth", err)
 			}
@@ -67,6 +74,7 @@ Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be
 	flags.StringVar(&f.dir, "dir", "", "a member's or mirror's data `FOLDER`")
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE` (default: the server's, or the mirror's in --dir)")
 	flags.StringVar(&f.depth, "depth", "shares", "how deep: proofs, transcripts or shares")
+	flags.BoolVar(&f.afresh, "afresh", false, "begin again, whatever an interrupted run has verified")
 	return cmd
 }
 
@@ -128,15 +136,17 @@ func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 	if a.First > a.Last {
 		return errNoRounds(a.First, a.Last)
 	}
-	began, every := time.Now(), rate.Sometimes{Interval: 5 * time.Second}
-	a.Progress = func(round uint64) {
-		if took := time.Since(began); took > every.Interval {
-			left := time.Duration(float64(took) * float64(a.Last-round) / float64(round-a.First+1))
-			every.Do(func() { slog.Info("verified", "through", round, "of", a.Last, "left", left.Round(time.Second)) })
-		}
+	a.Bookmark = f.bookmark(a)
+	a.Progress = logProgress(a)
+	err = verdict(run(a, ctx))
+	if err == nil || errors.As(err, new(invalid)) {
+		a.Bookmark.Remove()
 	}
-	if err := run(a, ctx); err != nil {
-		return verdict(err)
+	if err != nil {
+		return err
+	} else if through := a.Bookmark.Resumed; through > 0 {
+		scope.values["resumed_after"] = through
+		scope.say("resumed", "after round %d, where an earlier run stopped", through)
 	}
 	r := newReport(12)
 	r.addRounds("valid", a.Chain, a.First, a.Last)
@@ -146,6 +156,38 @@ func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 	maps.Copy(r.values, scope.values)
 	r.WriteString(scope.String())
 	return r.print(cmd)
+}
+
+// bookmark is shared only by the runs of one audit, by one release. It has no path if the user has no cache folder.
+func (f *auditFlags) bookmark(a audit.Audit) *audit.Bookmark {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return new(audit.Bookmark)
+	}
+	dir, _ := filepath.Abs(f.dir) // a folder is known by its bytes anyway
+	if f.dir == "" {
+		dir = ""
+	}
+	job := fmt.Appendf(nil, "%q %v %q %q %d %d %q", version.String(), a.Chain.Hash(), f.urls, dir, a.Depth, a.First, f.to.text)
+	mark := &audit.Bookmark{Path: filepath.Join(cache, "tallyglass", "audits", fmt.Sprintf("%x", sha256.Sum256(job)))}
+	if f.afresh {
+		mark.Remove()
+	}
+	return mark
+}
+
+// logProgress writes a line every few seconds.
+func logProgress(a audit.Audit) func(round uint64) {
+	began, every := time.Now(), rate.Sometimes{Interval: 5 * time.Second}
+	return func(round uint64) {
+		if took := time.Since(began); took > every.Interval {
+			pace := float64(round-max(a.First-1, a.Bookmark.Resumed)) / took.Seconds()
+			done, left := 100*(round-a.First+1)/(a.Last-a.First+1), time.Duration(float64(a.Last-round)/pace)*time.Second
+			every.Do(func() {
+				slog.Info("verified", "through", round, "of", a.Last, "percent", done, "per_second", int(pace), "left", left)
+			})
+		}
+	}
 }
 
 func (f *auditFlags) server(ctx context.Context) (audit.Remote, error) {

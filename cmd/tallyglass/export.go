@@ -24,6 +24,7 @@ sooner and end a little later than you ask. "tallyglass verify" checks it offlin
 
 Run it again to go on after an interruption, or to add more rounds. It fetches only
 what the folder lacks, and leaves no gap. Over half of the servers must answer.
+It does not read the old tiles again, so run "verify" now and then to find damage.
 
 Exit status 1 means that something was forged or damaged; 2, that it did not finish.`,
 		Args: cobra.NoArgs,

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -14,15 +15,19 @@ import (
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
-type verifyFlags struct{ genesis, chain, shares string }
+type verifyFlags struct {
+	genesis, chain, shares string
+	rangeFlags
+}
 
 func verifyCommand() *cobra.Command {
 	var f verifyFlags
 	cmd := &cobra.Command{
-		Use:   "verify (--chain HASH EXPORT | --genesis INFO.json FILE)",
+		Use:   "verify (--chain HASH [--from WHEN] [--to WHEN] EXPORT | --genesis INFO.json FILE)",
 		Short: "Check an export, saved rounds or a transcript, offline",
 		Long: `EXPORT is a folder that "tallyglass export" wrote, or the URL at which one is served.
 Verify says which rounds it covers, or names a file that is altered, missing or foreign.
+It checks every tile or, with --from or --to, only those of these rounds.
 
 FILE, or "-" for standard input, is a round or a transcript as served, or rounds with no
 gap, as from "watch --json" or /v1/rounds?from=. Every field is checked. INFO.json is
@@ -41,6 +46,8 @@ Exit status 0 means valid; 1, invalid; 2, that the check could not be made.`,
 				return verdict(f.verifyExport(cmd, args[0]))
 			} else if err != nil && args[0] != "-" {
 				return err
+			} else if cmd.Flags().Changed("from") || cmd.Flags().Changed("to") {
+				return errors.New("--from and --to go only with an export")
 			}
 			return f.verifyFile(cmd, args[0])
 		},
@@ -48,6 +55,7 @@ Exit status 0 means valid; 1, invalid; 2, that the check could not be made.`,
 	cmd.Flags().StringVar(&f.genesis, "genesis", "", "the chain's genesis `FILE`, as saved by \"tallyglass get --info\"")
 	cmd.Flags().StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
 	addLineageFlag(cmd)
+	f.addRangeFlags(cmd, "the export's first", "its last")
 	cmd.Flags().StringVar(&f.shares, "shares", "", "also check this `FILE` of the epoch's encrypted shares")
 	addJSONFlag(cmd)
 	return cmd
@@ -109,20 +117,32 @@ func (f *verifyFlags) verifyExport(cmd *cobra.Command, place string) error {
 	if err := extendByFlag(cmd, e.Chain); err != nil {
 		return err
 	}
+	from, to, err := f.rounds(e.Chain)
+	if err != nil {
+		return err
+	}
+	oldest, newest := e.Chain.RoundsOf(e.Index)
+	from, to = cmp.Or(from, oldest), cmp.Or(to, newest)
+	if min(from, to) < oldest || max(from, to) > newest {
+		return fmt.Errorf("%s holds only rounds %d to %d, which are due from %s to %s; choose --from and --to among those",
+			place, oldest, newest, e.Chain.Due(oldest).Format(spec.TimeLayout), e.Chain.Due(newest).Format(spec.TimeLayout))
+	}
 	var progress export.Progress
 	var signers audit.Signers
 	var last *spec.Round
-	showTiles(cmd.ErrOrStderr(), &progress, func() { last, err = e.CheckTiles(cmd.Context(), &progress, &signers) })
+	showTiles(cmd.ErrOrStderr(), &progress, func() { last, err = e.CheckRounds(cmd.Context(), from, to, &progress, &signers) })
 	if err != nil {
 		return err
 	}
 	r := newReport(12)
-	first, _ := e.Chain.RoundsOf(e.Index)
-	r.addRounds("valid", e.Chain, first, last.Number)
+	r.addRounds("valid", e.Chain, from, to)
 	r.addLast(last)
 	r.addChain(e.Chain)
 	r.addSigners(signers.List())
 	r.addRetired(e.Chain, last.Proof.Header)
+	if from > oldest || to < newest {
+		r.addUnchecked(fmt.Sprintf("the rest of the export, which says that it holds rounds %d to %d", oldest, newest))
+	}
 	if isURL(place) {
 		r.addUnchecked("whether the server has other files too, or gives others the same ones")
 	}

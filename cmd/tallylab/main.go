@@ -56,6 +56,7 @@ func rootCommand() *cobra.Command {
 		recordCommand(),
 		checkCommand(),
 		memberCommand(),
+		yearsCommand(),
 	)
 	return root
 }

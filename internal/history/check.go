@@ -155,10 +155,8 @@ func CheckSeals(c *spec.Chain, from uint64, records [][]byte) ([]*spec.Seal, err
 	if err := CheckLinks(c, from, nil, seals); err != nil {
 		return nil, err
 	}
-	for i, seal := range seals {
-		if err := c.CheckSeal(seal); err != nil {
-			return nil, fmt.Errorf("height %d: %w", from+uint64(i), known(err))
-		}
+	if good, err := c.CheckSeals(seals); err != nil {
+		return nil, fmt.Errorf("height %d: %w", from+uint64(good), known(err))
 	}
 	return seals, nil
 }
@@ -260,8 +258,8 @@ func CheckOpenings(
 		v = append(v, e.V...)
 	}
 	v = v[(first-c.FirstRound(c.EpochOf(first)))*curve.G2Size:][:len(openings)*curve.G2Size]
-	if err := spec.CheckOpenings(v, openings); err != nil {
-		return fmt.Errorf("rounds %d to %d: %w", first, last, err)
+	if good := spec.CountOpened(v, openings); good < len(openings) {
+		return fmt.Errorf("%w round %d: its opening does not open V", spec.ErrInvalid, first+uint64(good))
 	}
 	return nil
 }

@@ -88,15 +88,8 @@ func (c *Committee) NewCertificate(signers []int, aggregate []byte) Certificate 
 // It is for the height that is being decided: only [Chain.CheckCertificate] knows whether the
 // committee has retired. It remembers recent successes, so that an epoch's rounds pay for one check.
 func (c *Committee) CheckCertificate(h Header, cert Certificate) error {
-	switch {
-	case h.Chain != c.chain.hash:
-		return errOtherChain
-	case h.Committee != c.id || h.Epoch < c.Since:
-		return errOtherCommittee
-	case h.NextCommittee != c.id && !c.endsBlock(h.Epoch):
-		return invalid("header", "it names a new committee, and does not end a block")
-	case len(cert) != c.CertificateSize():
-		return malformed("certificate", "wrong length")
+	if err := c.checkForm(h, cert); err != nil {
+		return err
 	}
 	memory := c.chain
 	pair, slot := cert.Pin(h.Hash()), &memory.certified[h.Epoch%uint64(len(memory.certified))]
@@ -115,6 +108,21 @@ func (c *Committee) CheckCertificate(h Header, cert Certificate) error {
 	return nil
 }
 
+// checkForm makes the checks of [Committee.CheckCertificate] that need no key.
+func (c *Committee) checkForm(h Header, cert Certificate) error {
+	switch {
+	case h.Chain != c.chain.hash:
+		return errOtherChain
+	case h.Committee != c.id || h.Epoch < c.Since:
+		return errOtherCommittee
+	case h.NextCommittee != c.id && !c.endsBlock(h.Epoch):
+		return invalid("header", "it names a new committee, and does not end a block")
+	case len(cert) != c.CertificateSize():
+		return malformed("certificate", "wrong length")
+	}
+	return nil
+}
+
 var (
 	errOtherChain     = invalid("header", "it belongs to another chain")
 	errOtherCommittee = invalid("header", "it is not of the committee that held its epoch")
@@ -130,6 +138,11 @@ func (c *Chain) CheckCertificate(h Header, cert Certificate) error {
 	if err := committee.CheckCertificate(h, cert); err != nil {
 		return err
 	}
+	return c.accept(h)
+}
+
+// accept holds a header that its committee has signed to the lineage.
+func (c *Chain) accept(h Header) error {
 	// Under the lock, either this sees a new handover, or the handover's check sees this epoch.
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,7 +1,6 @@
 package spec
 
 import (
-	"fmt"
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
@@ -101,14 +100,9 @@ func (c *Chain) Seals(t *Tile) []*Seal {
 // CheckTile checks a decoded tile, and returns its rounds.
 func (c *Chain) CheckTile(t *Tile) ([]*Round, error) {
 	epochs := t.Blocks.Epochs
-	firstEpoch, perTile := epochs[0].Header.Epoch, uint64(c.epochsPerTile())
-	if firstEpoch%perTile != 0 || firstEpoch/perTile >= c.TileOf(c.LastRound()+1) {
-		return nil, invalid("tile", "no tile starts at its first epoch")
-	}
-	for _, s := range c.Seals(t) {
-		if err := c.CheckLinks(s); err != nil {
-			return nil, err
-		}
+	firstEpoch := epochs[0].Header.Epoch
+	if err := c.checkTileLinks(t); err != nil {
+		return nil, err
 	}
 	if err := c.checkSigners(&t.Blocks); err != nil {
 		return nil, err
@@ -118,9 +112,23 @@ func (c *Chain) CheckTile(t *Tile) ([]*Round, error) {
 		rounds[i] = c.Round(epochs[i/c.RoundsPerEpoch], c.FirstRound(firstEpoch)+uint64(i), opening)
 	}
 	if good := c.countOpened(rounds); good < len(rounds) {
-		return nil, invalid("tile", fmt.Sprintf("the opening of round %d does not open its V", rounds[good].Number))
+		return nil, errTileOpening(rounds[good].Number)
 	}
 	return rounds, nil
+}
+
+// checkTileLinks makes the checks of a tile that need only hashes.
+func (c *Chain) checkTileLinks(t *Tile) error {
+	firstEpoch, perTile := t.Blocks.Epochs[0].Header.Epoch, uint64(c.epochsPerTile())
+	if firstEpoch%perTile != 0 || firstEpoch/perTile >= c.TileOf(c.LastRound()+1) {
+		return invalid("tile", "no tile starts at its first epoch")
+	}
+	for _, s := range c.Seals(t) {
+		if err := c.CheckLinks(s); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkSigners checks the last certificate of each committee in some linked blocks. Its header hashes

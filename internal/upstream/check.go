@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"context"
-	"fmt"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
@@ -10,20 +9,6 @@ import (
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/spec"
 )
-
-// CheckSeals checks, on every core, that seals are those from a height on.
-// pin is that of the seal before, or nil if there is none at hand.
-func CheckSeals(ctx context.Context, c *spec.Chain, from uint64, pin *spec.Header, seals []*spec.Seal) error {
-	if err := history.CheckLinks(c, from, pin, seals); err != nil {
-		return err
-	}
-	return Each(ctx, len(seals), func(i int) error {
-		if err := c.CheckSeal(seals[i]); err != nil {
-			return fmt.Errorf("height %d: %w", from+uint64(i), err)
-		}
-		return nil
-	})
-}
 
 // openingsPerCheck is enough for the two pairings to cost little, and few enough
 // that a liar wastes little.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -33,10 +34,14 @@ func FuzzAnswer(f *testing.F) {
 		f.Add(seed)
 	}
 	sealed := func(epoch uint64) (spec.Epoch, error) { e, _ := net.Epoch(epoch); return e, nil }
+	sealsPass := func(seals []*spec.Seal) bool {
+		_, err := net.CheckSeals(seals)
+		return err == nil && history.CheckLinks(net.Chain, 1, nil, seals) == nil
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		ctx := t.Context()
 		body.Store(new(append(binary.BigEndian.AppendUint64(nil, 1), data...)))
-		if got, err := s.Seals(ctx, net.Chain, 1, 2, 0); (err == nil && upstream.CheckSeals(ctx, net.Chain, 1, nil, got) == nil) !=
+		if got, err := s.Seals(ctx, net.Chain, 1, 2, 0); (err == nil && sealsPass(got)) !=
 			(len(data) > 0 && len(data)%net.SealSize() == 0 && bytes.HasPrefix(seals, data)) {
 			t.Errorf("as seals: %v", err)
 		}

@@ -117,17 +117,6 @@ func signedDigits(s Scalar, width int) func(yield func(place, digit int) bool) {
 	}
 }
 
-func bitsAt(limbs [4]uint64, at, count int) int {
-	var word uint64
-	if i := at / 64; i < len(limbs) {
-		word = limbs[i] >> (at % 64)
-		if i+1 < len(limbs) {
-			word |= limbs[i+1] << (64 - at%64)
-		}
-	}
-	return int(word & (1<<count - 1))
-}
-
 // A Strength is how many bytes of secret randomness a check of many things at once
 // spends on each. The check passes a bad one with a chance of at most 256^-strength.
 type Strength int

@@ -196,7 +196,8 @@ func (s *Scheme) VerifyAsReader(epoch uint64, set Set) (v []byte, err error) {
 	return s.newReader(epoch).verify(set, decompressEach, s.Committee.CheckAsReader)
 }
 
-func decompressEach(encoded []byte) (points []curve.G1, err error) {
+func decompressEach(encoded []byte) ([]curve.G1, error) {
+	points := make([]curve.G1, 0, len(encoded)/curve.G1Size)
 	for b := range slices.Chunk(encoded, curve.G1Size) {
 		p, err := curve.Decompress(b)
 		if err != nil {
@@ -215,10 +216,24 @@ func (ver *Verifier) verify(
 	if err != nil {
 		return nil, err
 	}
+	vs, rs := ver.mixV(pvss.Vs(sharings), s.Rounds), ver.provedR(set.Commitments, sharings)
+	sharings, err = s.rows(set, sharings, vs, rs, decompress)
+	if err == nil {
+		err = check(sharings...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return encodeV(vs), nil
+}
+
+// rows returns the sharing of each row of a set's shares, given the dealers' V and R, and the rounds'.
+func (s *Scheme) rows(
+	set Set, sharings []pvss.Sharing, vs []curve.G2, rs []curve.G1, decompress func([]byte) ([]curve.G1, error),
+) ([]pvss.Sharing, error) {
 	if len(set.Shares) != s.SharesSize() {
 		return nil, errors.New("the encrypted shares have the wrong length")
 	}
-	vs, rs := ver.mixV(pvss.Vs(sharings), s.Rounds), ver.provedR(set.Commitments, sharings)
 	if s.Mixed {
 		sharings = make([]pvss.Sharing, s.Rounds)
 		for j := range sharings {
@@ -238,10 +253,7 @@ func (ver *Verifier) verify(
 	for k := range sharings {
 		sharings[k].C = shares[k*s.Committee.Size():][:s.Committee.Size()]
 	}
-	if err := check(sharings...); err != nil {
-		return nil, err
-	}
-	return encodeV(vs), nil
+	return sharings, nil
 }
 
 func encodeV(vs []curve.G2) (encoded []byte) {
@@ -300,10 +312,7 @@ const provedRounds = 1 << 14
 
 // provedR returns each round's R, given commitments that have passed and what they hold, and remembers it.
 func (ver *Verifier) provedR(commitments []byte, dealers []pvss.Sharing) (rs []curve.G1) {
-	for _, d := range dealers {
-		rs = append(rs, d.R)
-	}
-	rs = ver.mixR(rs, ver.scheme.Rounds)
+	rs = ver.mixR(pvss.Rs(dealers), ver.scheme.Rounds)
 	slot, digest := ver.scheme.provedSlot(ver.epoch, commitments)
 	slot.Store(&provedSet{digest, rs})
 	return rs

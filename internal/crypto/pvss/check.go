@@ -53,23 +53,29 @@ func (c *Committee) check(strength curve.Strength, sharings []Sharing) error {
 // CheckAsReader is Check in gnark-crypto's arithmetic alone. It is slower, but a
 // reader then relies on none of the arithmetic that we wrote for the members.
 func (c *Committee) CheckAsReader(sharings ...Sharing) error {
-	word, weights := c.dualWord(), curve.Weights(len(sharings))
-	var shares, rs []curve.G1
-	var factors []curve.Scalar
-	for k, s := range sharings {
+	var rows [][]curve.G1
+	for _, s := range sharings {
 		if len(s.C) != c.Size() {
 			return ErrShares
 		}
-		for i := range s.C {
-			if !s.C[i].IsInSubGroup() {
-				return ErrShares
-			}
-			factors = append(factors, *new(curve.Scalar).Mul(&weights[k], &word[i+1]))
-		}
-		shares, rs = append(shares, s.C...), append(rs, s.R)
+		rows = append(rows, s.C)
 	}
-	sum, keys := curve.MultiExp1(shares, factors), curve.MultiExp2(c.ekHat, word[1:])
-	return checkSums(sum, curve.MultiExp1(rs, weights), curve.MultiExp2(Vs(sharings), weights), word[0], keys)
+	word, sieve := c.dualWord(c.randomMask()), curve.NewSieve(len(sharings))
+	shares, inGroup := sieve.SumRows(rows)
+	if !inGroup {
+		return ErrShares
+	}
+	r, _ := sieve.Sum1(Rs(sharings))
+	v, _ := sieve.Sum2(Vs(sharings))
+	return checkSums(curve.MultiExp1(shares, word[1:]), r, v, word[0], curve.MultiExp2(c.ekHat, word[1:]))
+}
+
+// Rs returns each sharing's R.
+func Rs(sharings []Sharing) (rs []curve.G1) {
+	for _, s := range sharings {
+		rs = append(rs, s.R)
+	}
+	return rs
 }
 
 // Vs returns each sharing's V.
@@ -143,10 +149,13 @@ func (c *Committee) parityKeys() []curve.G2 {
 	return Mix2(scaled, c.Size()+1-c.threshold)
 }
 
-// dualWord is orthogonal to the values at 0..n of exactly the polynomials of
-// degree below the threshold, but for a chance of one in the group order.
-func (c *Committee) dualWord() []curve.Scalar {
-	mask := randomPolynomial(c.Size()+1-c.threshold, rand.Reader)
+func (c *Committee) randomMask() polynomial {
+	return randomPolynomial(c.Size()+1-c.threshold, rand.Reader)
+}
+
+// dualWord is orthogonal to the values at 0..n of the polynomials of degree below the threshold.
+// Under a random mask it is so to no others, but for a chance of one in the group order.
+func (c *Committee) dualWord(mask polynomial) []curve.Scalar {
 	word := make([]curve.Scalar, len(c.dual))
 	for x := range word {
 		y := mask.at(x)

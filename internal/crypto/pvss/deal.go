@@ -53,6 +53,17 @@ type Claim struct {
 // the others' secrets, or steer R so that one round's shares open a later round. It also checks that V and R,
 // which must be on their curves, are in their groups. Each verdict is exact, and independent of the other claims.
 func VerifyProofs(claims []Claim) []error {
+	moves, challenges, errs := recommitAll(claims)
+	for i, claim := range claims {
+		if errs[i] == nil {
+			errs[i] = claim.checkChallenge(claim.Context, challenges[i], moves.A[i], moves.B[i])
+		}
+	}
+	return errs
+}
+
+// recommitAll makes all the checks of [VerifyProofs] but that of the hash.
+func recommitAll(claims []Claim) (FirstMoves, []curve.Scalar, []error) {
 	errs, vs, rs := make([]error, len(claims)), make([]curve.G2, len(claims)), make([]curve.G1, len(claims))
 	var parts [3][]curve.Scalar // the challenges, and the responses for V and for R
 	for i, claim := range claims {
@@ -68,15 +79,12 @@ func VerifyProofs(claims []Claim) []error {
 	}
 	vs, inG2 := curve.MulEach2(vs, parts[0])
 	rs, inG1 := curve.MulEach1(rs, parts[0])
-	vs, rs = base2.AddTo(vs, parts[1]), base1.AddTo(rs, parts[2])
-	for i, claim := range claims {
+	for i := range claims {
 		if !inG2[i] || !inG1[i] {
 			errs[i] = curve.ErrPoint
-		} else if errs[i] == nil {
-			errs[i] = claim.checkChallenge(claim.Context, parts[0][i], vs[i], rs[i])
 		}
 	}
-	return errs
+	return FirstMoves{base2.AddTo(vs, parts[1]), base1.AddTo(rs, parts[2])}, parts[0], errs
 }
 
 // VerifyProofAsReader is [VerifyProofs] in gnark-crypto's arithmetic alone, for a V and an R that are in their groups.

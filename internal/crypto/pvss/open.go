@@ -96,15 +96,15 @@ func AllOpen(secrets []curve.G1, v []curve.G2) bool {
 	return curve.AllInG1(secrets) && Opens(curve.Combine(secrets, weights), curve.Combine(v, weights))
 }
 
-// AllOpenAsReader is [AllOpen] in the curve library's arithmetic alone.
+// AllOpenAsReader is [AllOpen] in the curve library's arithmetic alone. It also checks that each V is in G2.
 func AllOpenAsReader(secrets []curve.G1, v []curve.G2) bool {
-	for _, s := range secrets {
-		if !s.IsInSubGroup() {
-			return false
-		}
+	if len(secrets) == 1 {
+		return v[0].IsInSubGroup() && Opens(secrets[0], v[0])
 	}
-	weights := curve.Weights(len(secrets))
-	return Opens(curve.MultiExp1(secrets, weights), curve.MultiExp2(v, weights))
+	sieve := curve.NewSieve(len(secrets))
+	secret, inG1 := sieve.Sum1(secrets)
+	sum, inG2 := sieve.Sum2(v)
+	return inG1 && inG2 && Opens(secret, sum)
 }
 
 // Decrypts reports whether s is the decryption of its member's encrypted

@@ -5,12 +5,15 @@
 package audit
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"time"
 
+	"golang.org/x/time/rate"
+
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // A Depth is how much of each epoch is checked. Each includes those before it.
@@ -43,145 +46,85 @@ type Audit struct {
 	Progress func(round uint64)
 	// Signers, if set, counts those of the rounds' epochs.
 	Signers *Signers
+	// Bookmark, if set, lets the audit go on where an earlier run stopped. Its owner removes it after a verdict.
+	Bookmark *Bookmark
 }
 
-// sealsPerStep are asked for at once. A source may give fewer.
-const sealsPerStep = 256
+// A batch is large enough that its fixed costs are a few percent. At 120 members it takes a core about
+// a second for proofs, two for transcripts and eight for shares.
+const (
+	// RoundsPerBatch is for proofs alone.
+	RoundsPerBatch = 8192
+	setsPerBatch   = 64
+)
 
 // Run returns nil if everything is valid. An error that wraps [spec.ErrInvalid]
 // or [spec.ErrMalformed] names what is not; any other means that the source
 // did not give what was needed.
 func (a Audit) Run(ctx context.Context) error {
-	c := a.Chain
-	step := uint64(sealsPerStep)
-	if a.Depth > Proofs { // far slower, so take less between reports
-		step = max(1, 64/uint64(c.EpochsPerBlock))
+	a.Signers = cmp.Or(a.Signers, new(Signers))
+	at, err := a.resume(ctx)
+	if err != nil {
+		return err
 	}
-	var pin *spec.Header
-	var before *spec.Seal
-	for first := a.First; first <= a.Last; {
-		height := c.HeightOf(c.EpochOf(first))
-		seals, err := a.Source.Seals(ctx, height, min(step, c.HeightOf(c.EpochOf(a.Last))-height+1))
+	verify := func(ctx context.Context, first, last uint64) (*batch, error) {
+		b, err := a.read(ctx, first, last)
 		if err != nil {
-			return fmt.Errorf("the seal of height %d: %w", height, err)
+			return nil, err
 		}
-		if err := upstream.CheckSeals(ctx, c, height, pin, seals); err != nil {
+		return b, a.check(b)
+	}
+	saves := rate.Sometimes{Interval: time.Second}
+	err = a.eachBatch(ctx, at.Through+1, a.Last, verify, func(b *batch) error {
+		if err := a.checkJoint(at.Seal, b); err != nil {
 			return err
 		}
-		var epochs []spec.Epoch
-		for _, seal := range seals {
-			epochs, pin = append(epochs, seal.Epochs...), &seal.NextHeader
+		for _, e := range b.epochs {
+			a.Signers.Add(a.Chain, e.Header, e.Certificate)
 		}
-		last := min(a.Last, c.FirstRound(pin.Epoch)-1)
-		epochs = epochs[c.EpochOf(first)-c.FirstEpoch(height) : c.EpochOf(last)-c.FirstEpoch(height)+1]
-		if err := a.checkRounds(ctx, first, last, epochs); err != nil {
-			return err
+		at.pass(b)
+		if a.Bookmark != nil && b.last < a.Last { // and so it ends a block
+			saves.Do(func() { a.Bookmark.save(at, a.Signers) })
 		}
-		if err := upstream.Each(ctx, len(epochs), func(i int) error { return a.checkEpoch(ctx, epochs[i]) }); err != nil {
-			return err
-		}
-		if err := a.checkClaims(ctx, height, before, seals); err != nil {
-			return err
-		}
-		for _, e := range epochs {
-			if a.Signers != nil {
-				a.Signers.Add(c, e.Header, e.Certificate)
-			}
-		}
-		first, before = last+1, seals[len(seals)-1]
 		if a.Progress != nil {
-			a.Progress(last)
+			a.Progress(b.last)
 		}
+		return nil
+	})
+	if remote, ok := a.Source.(Remote); ok && err == nil && at.Seal != nil {
+		return remote.Confirm(ctx, at.Seal)
 	}
-	if remote, ok := a.Source.(Remote); ok && before != nil {
-		return remote.Confirm(ctx, before)
-	}
-	return nil
+	return err
 }
 
-// checkClaims checks the claims of the sealed blocks from a height on. The seal before is nil at the audit's start.
-func (a Audit) checkClaims(ctx context.Context, height uint64, before *spec.Seal, seals []*spec.Seal) (err error) {
-	if a.Depth == Proofs {
+// eachBatch cuts some rounds at the ends of blocks, for [InOrder].
+func (a Audit) eachBatch(
+	ctx context.Context, first, last uint64, work func(context.Context, uint64, uint64) (*batch, error), take func(*batch) error,
+) error {
+	if first > last {
 		return nil
 	}
-	var records []*registry.Record
-	for i, seal := range seals {
-		if len(records) == 0 {
-			records, err = a.Source.Claims(ctx, height, uint64(len(seals)-i))
-		}
-		if err == nil {
-			err = a.checkRecord(height, records[0], before, seal.Epochs)
-		}
-		if err != nil {
-			return fmt.Errorf("the claims of height %d: %w", height, err)
-		}
-		height, records, before = height+1, records[1:], seal
+	c := a.Chain
+	before, most := c.HeightOf(c.EpochOf(first))-1, RoundsPerBatch/c.RoundsThrough(1)
+	if a.Depth > Proofs {
+		most = setsPerBatch / uint64(c.EpochsPerBlock)
 	}
-	return nil
+	blocks := c.HeightOf(c.EpochOf(last)) - before
+	size := BatchSize(blocks, most)
+	return InOrder(ctx, int((blocks-1)/size+1), func(ctx context.Context, i int) (*batch, error) {
+		before := before + uint64(i)*size
+		return work(ctx, max(first, c.RoundsThrough(before)+1), min(last, c.RoundsThrough(before+size)))
+	}, take)
 }
 
-func (a Audit) checkRecord(height uint64, r *registry.Record, before *spec.Seal, block []spec.Epoch) error {
-	for _, e := range block {
-		if err := r.Check(e.Header); err != nil {
-			return err
-		}
+// checkJoint ties a batch to the seal before it, which is nil at the audit's start.
+func (a Audit) checkJoint(before *spec.Seal, b *batch) error {
+	if before == nil {
+		return nil
 	}
-	// A quorum that broke this chain of hashes could have stamps prove that a registered draw is void.
-	if (height == 1 && r.Before != spec.Hash{}) || (before != nil && r.Before != before.Epochs[0].Header.Claims) {
-		return fmt.Errorf("%w record of claims: it does not follow from the block before", spec.ErrInvalid)
+	err := history.CheckLinks(a.Chain, b.height, &before.NextHeader, b.seals[:1])
+	if err != nil || a.Depth == Proofs {
+		return err
 	}
-	return r.CheckIDs(a.Chain, height)
-}
-
-func (a Audit) checkRounds(ctx context.Context, first, last uint64, epochs []spec.Epoch) error {
-	sealed := func(epoch uint64) (spec.Epoch, error) { return epochs[epoch-epochs[0].Header.Epoch], nil }
-	for first <= last {
-		openings, err := a.Source.Openings(ctx, first, last-first+1)
-		if err != nil {
-			return fmt.Errorf("round %d: %w", first, err)
-		}
-		// A batch does not say which opening is wrong, so halve it until one is left.
-		failure := upstream.CheckOpenings(ctx, a.Chain, first, openings, sealed)
-		for failure != nil && len(openings) > 1 {
-			half := len(openings) / 2
-			if upstream.CheckOpenings(ctx, a.Chain, first, openings[:half], sealed) != nil {
-				openings = openings[:half]
-			} else {
-				first, openings = first+uint64(half), openings[half:]
-			}
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		} else if failure != nil {
-			return fmt.Errorf("%w round %d: its opening does not open V", spec.ErrInvalid, first)
-		}
-		first += uint64(len(openings))
-	}
-	return nil
-}
-
-func (a Audit) checkEpoch(ctx context.Context, e spec.Epoch) error {
-	// A mirror takes the word of the pinning quorum for this, but clients check it.
-	err := a.Chain.CheckCertificate(e.Header, e.Certificate)
-	if err == nil && e.Header.NextCommittee != e.Header.Committee { // and all readers take the quorum's word for these
-		changes := a.Chain.CommitteeAt(e.Header.Epoch + 1).Changes()
-		_, err = a.Chain.CommitteeAt(e.Header.Epoch).Next(a.Chain.HeightOf(e.Header.Epoch), changes)
-	}
-	if err == nil && a.Depth == Transcripts {
-		var commitments []byte
-		commitments, err = a.Source.Commitments(ctx, e.Header.Epoch)
-		if err == nil {
-			err = a.Chain.CheckCommitments(e.Header, commitments)
-		}
-	} else if err == nil && a.Depth == Shares {
-		var shares *spec.EncryptedShares
-		shares, err = a.Source.Shares(ctx, e.Header.Epoch)
-		if err == nil {
-			err = a.Chain.CheckShares(e.Header, shares)
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("epoch %d: %w", e.Header.Epoch, err)
-	}
-	return nil
+	return a.checkRecord(b.height, b.records[0], before, b.seals[0].Epochs)
 }

@@ -35,6 +35,16 @@ func (s *Signers) Add(c *spec.Chain, h spec.Header, cert spec.Certificate) {
 	}
 }
 
+// set is the inverse of [Signers.List].
+func (s *Signers) set(signers []Signer, epochs uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.epochs, s.byName = epochs, map[string]uint64{}
+	for _, signer := range signers {
+		s.byName[signer.Name] = signer.Epochs
+	}
+}
+
 // List returns the signers in order of name, and how many epochs were counted.
 func (s *Signers) List() (signers []Signer, epochs uint64) {
 	s.mu.Lock()

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ func (a Audit) RunWhole(ctx context.Context, sealed uint64, tips [][]spec.Epoch)
 		if err != nil {
 			return fmt.Errorf("the seal of height %d: %w", height, err)
 		}
-		if err := upstream.CheckSeals(ctx, a.Chain, height, nil, seals); err != nil {
+		if err := a.checkSeals(height, seals, seals[0].Epochs); err != nil {
 			return err
 		}
 		if err := a.checkBlock(ctx, height, seals[0].Epochs); err != nil {
@@ -70,18 +71,24 @@ func (a Audit) checkBlock(ctx context.Context, height uint64, block []spec.Epoch
 			return fmt.Errorf("%w epoch %d: it does not follow from the one before", spec.ErrInvalid, e.Header.Epoch)
 		}
 	}
-	err := upstream.Each(ctx, len(block), func(i int) error { return unlessAbsent(a.checkEpoch(ctx, block[i])) })
+	err := upstream.Each(ctx, len(block), func(i int) (err error) {
+		var sets []*spec.EncryptedShares
+		if a.Depth > Proofs {
+			sets, err = a.readSets(ctx, block[i].Header.Epoch, 1)
+		}
+		if err != nil {
+			sets = nil
+		}
+		return cmp.Or(unlessAbsent(err), a.checkContents(block[i:i+1], sets))
+	})
 	if err != nil || a.Depth == Proofs {
 		return err
 	}
-	records, err := a.Source.Claims(ctx, height, 1)
-	if err == nil {
-		err = a.checkRecord(height, records[0], before, block)
+	records, err := gather(ctx, "the claims of height", height, 1, a.Source.Claims)
+	if err != nil {
+		return unlessAbsent(err)
 	}
-	if unlessAbsent(err) != nil {
-		return fmt.Errorf("the claims of height %d: %w", height, err)
-	}
-	return nil
+	return a.checkRecord(height, records[0], before, block)
 }
 
 func unlessAbsent(err error) error {

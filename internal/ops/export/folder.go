@@ -117,9 +117,14 @@ func load[T any](ctx context.Context, files Files, name string, limit int, check
 	if err == nil {
 		value, err = check(data)
 	}
+	return value, blame(files, name, err)
+}
+
+// blame puts a file's name on any failure.
+func blame(files Files, name string, err error) error {
 	switch {
 	case err == nil:
-		return value, nil
+		return nil
 	case errors.Is(err, fs.ErrNotExist):
 		err = errMissing
 	case errors.Is(err, spec.ErrUnknownCommittee):
@@ -127,7 +132,7 @@ func load[T any](ctx context.Context, files Files, name string, limit int, check
 	case errors.Is(err, spec.ErrWrongChain):
 		err = fmt.Errorf("%w file: it is not this chain's genesis", spec.ErrInvalid)
 	}
-	return value, fmt.Errorf("%s: %w", files.Path(name), err)
+	return fmt.Errorf("%s: %w", files.Path(name), err)
 }
 
 var (
@@ -135,23 +140,36 @@ var (
 	errAltered = fmt.Errorf("%w file: it is not as an export writes it", spec.ErrInvalid)
 )
 
-// loadHandovers extends a chain by an export's first handovers.
+// loadHandovers extends a chain at its genesis by an export's first handovers.
 func loadHandovers(ctx context.Context, files Files, c *spec.Chain, count uint64) error {
-	for number := uint64(1); number <= count; number++ {
-		_, err := load(ctx, files, spec.HandoverFile(number), spec.MaxHandoverSize, func(data []byte) (any, error) {
-			h, err := spec.ParseHandover(data)
-			if err != nil {
-				return nil, err
-			} else if h.Changes == nil || h.Header.Committee != c.Committee(number-1).ID() {
-				return nil, errAltered
+	const atOnce = 1024 // the count is not believed
+	for from := c.Committee(0).ID(); c.Newest().Number < count; {
+		var l spec.Lineage
+		var unread error
+		for number := c.Newest().Number + 1; number <= count && len(l.Handovers) < atOnce && unread == nil; number++ {
+			var h *spec.Handover
+			if h, unread = loadHandover(ctx, files, number, from); unread == nil {
+				l.Handovers, from = append(l.Handovers, h), h.Header.NextCommittee
 			}
-			return nil, c.Extend(h)
-		})
-		if err != nil {
-			return err
+		}
+		if err := c.ExtendBy(&l); err != nil { // which keeps those before a refused one
+			return blame(files, spec.HandoverFile(c.Newest().Number+1), err)
+		} else if unread != nil {
+			return unread
 		}
 	}
 	return nil
+}
+
+// loadHandover decodes a whole handover, which must say that it is from a committee.
+func loadHandover(ctx context.Context, files Files, number uint64, from spec.Hash) (*spec.Handover, error) {
+	return load(ctx, files, spec.HandoverFile(number), spec.MaxHandoverSize, func(data []byte) (*spec.Handover, error) {
+		h, err := spec.ParseHandover(data)
+		if err == nil && (h.Changes == nil || h.Header.Committee != from) {
+			return nil, errAltered
+		}
+		return h, err
+	})
 }
 
 // checkLink fails unless a tile leads to the one after it.
@@ -162,9 +180,6 @@ func checkLink(files Files, number uint64, tile, next *spec.Tile) error {
 	}
 	return nil
 }
-
-// tilesPerStep keeps every core busy, and bounds the memory.
-func tilesPerStep() int { return 32 * runtime.GOMAXPROCS(0) }
 
 // each runs more jobs at once than there are cores, since they also wait for the network and the disk.
 func each(ctx context.Context, count int, job func(ctx context.Context, i int) error) error {

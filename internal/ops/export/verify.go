@@ -113,54 +113,71 @@ func checkSame(data, written []byte) error {
 	return nil
 }
 
-// CheckTiles checks every tile on every core, and that each leads to the next. It counts who has signed them,
-// and returns the last round.
+// CheckTiles checks every tile. See [Export.CheckRounds].
 func (e *Export) CheckTiles(ctx context.Context, progress *Progress, signers *audit.Signers) (*spec.Round, error) {
-	progress.Total.Store(e.Index.LastTile - e.Index.FirstTile + 1)
-	var before *spec.Tile
-	for first := e.Index.FirstTile; first <= e.Index.LastTile; {
-		tiles := make([]*spec.Tile, min(uint64(tilesPerStep()), e.Index.LastTile-first+1))
-		err := each(ctx, len(tiles), func(ctx context.Context, i int) (err error) {
-			defer progress.Done.Add(1)
-			number := first + uint64(i)
-			check := func(data []byte) (*spec.Tile, error) { return checkTile(e.Chain, number, data) }
-			tiles[i], err = load(ctx, e.files, spec.TileFile(number), e.Chain.MaxTileSize(), check)
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-		for _, tile := range tiles {
-			if before != nil {
-				err = checkLink(e.files, first-1, before, tile)
-			}
-			if err != nil {
-				return nil, err
-			}
-			for _, epoch := range tile.Blocks.Epochs {
-				signers.Add(e.Chain, epoch.Header, epoch.Certificate)
-			}
-			before, first = tile, first+1
-		}
-	}
-	_, last := e.Chain.RoundsOf(e.Index)
-	epochs, openings := before.Blocks.Epochs, before.Openings
-	return e.Chain.Round(epochs[len(epochs)-1], last, openings[len(openings)-1]), nil
+	first, last := e.Chain.RoundsOf(e.Index)
+	return e.CheckRounds(ctx, first, last, progress, signers)
 }
 
-// checkTile checks every certificate, and not only those that prove the tile, since a verdict names their signers.
-func checkTile(c *spec.Chain, number uint64, data []byte) (*spec.Tile, error) {
-	tile, err := upstream.ParseTile(c, number, data)
+// CheckRounds checks the tiles of some rounds on every core, and that each leads to the next.
+// It counts who has signed those rounds, and returns the last.
+func (e *Export) CheckRounds(
+	ctx context.Context, first, last uint64, progress *Progress, signers *audit.Signers,
+) (*spec.Round, error) {
+	c := e.Chain
+	number, end := c.TileOf(first), c.TileOf(last)+1
+	progress.Total.Store(end - number)
+	oldest, size := number, tilesPerBatch(c, end-number)
+	check := func(ctx context.Context, batch int) ([]*spec.Tile, error) {
+		from := oldest + uint64(batch)*size
+		return e.checkBatch(ctx, from, min(size, end-from))
+	}
+	var before *spec.Tile
+	err := audit.InOrder(ctx, int((end-oldest-1)/size+1), check, func(tiles []*spec.Tile) error {
+		for _, tile := range tiles {
+			if before != nil {
+				if err := checkLink(e.files, number-1, before, tile); err != nil {
+					return err
+				}
+			}
+			for _, epoch := range tile.Blocks.Epochs {
+				if h := epoch.Header; h.Epoch >= c.EpochOf(first) && h.Epoch <= c.EpochOf(last) {
+					signers.Add(c, h, epoch.Certificate)
+				}
+			}
+			before, number = tile, number+1
+			progress.Done.Add(1)
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.CheckTile(tile); err != nil {
+	place := int((last - 1) % uint64(c.RoundsPerTile()))
+	return c.Round(before.Blocks.Epochs[place/c.RoundsPerEpoch], last, before.Openings[place]), nil
+}
+
+func tilesPerBatch(c *spec.Chain, tiles uint64) uint64 {
+	return audit.BatchSize(tiles, audit.RoundsPerBatch/uint64(c.RoundsPerTile()))
+}
+
+// checkBatch checks every certificate, and not only those that prove a tile, since a verdict names their signers.
+func (e *Export) checkBatch(ctx context.Context, from, count uint64) ([]*spec.Tile, error) {
+	tiles := make([]*spec.Tile, count)
+	err := audit.ReadEach(ctx, len(tiles), func(i int) (err error) {
+		tiles[i], err = loadTile(ctx, e.files, e.Chain, from+uint64(i))
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	for _, e := range tile.Blocks.Epochs {
-		if err := c.CheckCertificate(e.Header, e.Certificate); err != nil {
-			return nil, err
-		}
-	}
-	return tile, nil
+	good, err := e.Chain.CheckTiles(tiles)
+	return tiles, blame(e.files, spec.TileFile(from+uint64(good)), err)
+}
+
+// loadTile only decodes.
+func loadTile(ctx context.Context, files Files, c *spec.Chain, number uint64) (*spec.Tile, error) {
+	return load(ctx, files, spec.TileFile(number), c.MaxTileSize(), func(data []byte) (*spec.Tile, error) {
+		return upstream.ParseTile(c, number, data)
+	})
 }

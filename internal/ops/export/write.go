@@ -1,7 +1,6 @@
 package export
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,16 +26,18 @@ type Job struct {
 	Dir string
 	// First is 0 to begin where the folder does, or else with round 1. Last is 0 for the newest tile that is final.
 	First, Last uint64
-	// Progress counts the tiles that the folder lacked, and Checked those that are then read back.
-	Progress, Checked Progress
+	// Progress counts the tiles that the folder lacked.
+	Progress Progress
 
 	folder Folder
 	held   listing
+	old    *spec.Index  // of the last run that finished, if that is known
 	quick  atomic.Int64 // the server that last gave a good tile
 }
 
 // Run writes only whole and verified files, and the index last. So it may be killed at any time, and run again.
-// It succeeds only if the whole folder is then sound.
+// It checks no tile again that lies inside the folder's index, so its work does not grow with the years.
+// The job's chain must be at its genesis.
 func (j *Job) Run(ctx context.Context) (index spec.Index, err error) {
 	unlock, err := j.claim()
 	if err != nil {
@@ -49,7 +50,7 @@ func (j *Job) Run(ctx context.Context) (index spec.Index, err error) {
 	}
 	// The folder's come first, so that servers with another lineage are found out.
 	if err := loadHandovers(ctx, j.folder, j.Chain, handovers); err != nil {
-		return index, err
+		return index, damaged(err)
 	}
 	if err := j.Lineage(ctx); err != nil {
 		return index, err
@@ -58,28 +59,44 @@ func (j *Job) Run(ctx context.Context) (index spec.Index, err error) {
 	if err != nil {
 		return index, err
 	}
+	if err := j.checkLooseTiles(ctx, index); err != nil {
+		return index, damaged(err)
+	}
 	if err := j.writeTiles(ctx, index); err != nil {
 		return index, err
 	}
-	index, err = j.finish(ctx, index)
-	if err != nil {
-		return index, err
-	}
-	return index, j.checkOldFiles(ctx, index)
+	return j.finish(ctx, index, handovers)
 }
 
-// checkOldFiles fails if what the folder held before is damaged or of another history. It replaces nothing,
-// since the folder may be right and the servers wrong.
-func (j *Job) checkOldFiles(ctx context.Context, index spec.Index) error {
-	_, err := open(ctx, j.folder, j.Chain.Hash())
-	err = cmp.Or(err, j.folder.checkListed(j.held, index))
-	if isAllNew := j.Progress.Total.Load() > index.LastTile-index.FirstTile; err == nil && !isAllNew {
-		_, err = (&Export{j.Chain, index, j.folder}).CheckTiles(ctx, &j.Checked, new(audit.Signers))
-	}
+// damaged is for a fault in what the folder held before. That is not replaced, since it may be right and the servers wrong.
+func damaged(err error) error {
 	if history.IsLie(err) {
 		return fmt.Errorf("%w; move that file away, and run this again", err)
 	}
 	return err
+}
+
+// checkLooseTiles checks those that no finished run has listed, and those to which others are about to be joined.
+func (j *Job) checkLooseTiles(ctx context.Context, index spec.Index) error {
+	held := j.held.tiles
+	loose := func(number uint64) bool {
+		return held[number] && (j.old == nil || number <= j.old.FirstTile || number >= j.old.LastTile ||
+			!held[number-1] || !held[number+1])
+	}
+	for first := index.FirstTile; first <= index.LastTile; first++ {
+		if !loose(first) {
+			continue
+		}
+		run := spec.Index{FirstTile: first, LastTile: first}
+		for loose(run.LastTile + 1) {
+			run.LastTile++
+		}
+		if _, err := (&Export{j.Chain, run, j.folder}).CheckTiles(ctx, new(Progress), new(audit.Signers)); err != nil {
+			return err
+		}
+		first = run.LastTile
+	}
+	return nil
 }
 
 // claim keeps other exports out of the folder, lists it, and clears away what a killed one has left.
@@ -132,6 +149,7 @@ func (j *Job) plan(ctx context.Context) (index spec.Index, err error) {
 	}
 	// An index that is absent or damaged is made anew from the tiles that are there.
 	if old, err := load(ctx, j.folder, spec.IndexFile, spec.MaxIndexSize, c.ParseIndex); err == nil {
+		j.old = &old
 		if j.First == 0 {
 			index.FirstTile = min(old.FirstTile, index.LastTile)
 		}
@@ -184,33 +202,43 @@ func (j *Job) writeTiles(ctx context.Context, index spec.Index) error {
 	}
 	slices.Reverse(missing)
 	j.Progress.Total.Store(uint64(len(missing)))
-	for numbers := range slices.Chunk(missing, tilesPerStep()) {
-		tiles := make([]*spec.Tile, len(numbers))
-		err := each(ctx, len(numbers), func(ctx context.Context, i int) (err error) {
-			defer j.Progress.Done.Add(1)
-			tiles[i], err = j.fetch(ctx, numbers[i])
-			return err
-		})
-		if err == nil {
-			err = j.join(ctx, numbers, tiles)
-		}
-		if err == nil {
-			err = each(ctx, len(numbers), func(_ context.Context, i int) error {
-				return j.write(spec.TileFile(numbers[i]), tiles[i].Bytes())
-			})
-		}
-		if err != nil {
+	batches := slices.Collect(slices.Chunk(missing, int(tilesPerBatch(j.Chain, uint64(len(missing))))))
+	fetch := func(ctx context.Context, i int) ([]*spec.Tile, error) { return j.fetchBatch(ctx, batches[i]) }
+	taken := 0
+	return audit.InOrder(ctx, len(batches), fetch, func(tiles []*spec.Tile) error {
+		numbers := batches[taken]
+		taken++
+		if err := j.join(ctx, numbers, tiles); err != nil {
 			return err
 		}
 		for _, number := range numbers {
 			j.held.tiles[number] = true
 		}
-	}
-	return nil
+		return each(ctx, len(numbers), func(_ context.Context, i int) error {
+			defer j.Progress.Done.Add(1)
+			return j.write(spec.TileFile(numbers[i]), tiles[i].Bytes())
+		})
+	})
 }
 
-// fetch passes over a server that lacks the tile or forges it.
-func (j *Job) fetch(ctx context.Context, number uint64) (*spec.Tile, error) {
+// fetchBatch checks some tiles together. From any false one on, it checks each as it comes, to pass over its server.
+func (j *Job) fetchBatch(ctx context.Context, numbers []uint64) ([]*spec.Tile, error) {
+	tiles := make([]*spec.Tile, len(numbers))
+	fetchFrom := func(from int, checked bool) error {
+		return audit.ReadEach(ctx, len(numbers)-from, func(i int) (err error) {
+			tiles[from+i], err = j.fetch(ctx, numbers[from+i], checked)
+			return err
+		})
+	}
+	if err := fetchFrom(0, false); err != nil {
+		return nil, err
+	}
+	good, _ := j.Chain.CheckTiles(tiles)
+	return tiles, fetchFrom(good, true)
+}
+
+// fetch passes over a server that lacks the tile or, if it is to be checked, forges it.
+func (j *Job) fetch(ctx context.Context, number uint64, checked bool) (*spec.Tile, error) {
 	c := j.Chain
 	from := func(ctx context.Context, s *upstream.Server) (*spec.Tile, error) {
 		return upstream.Following(ctx, s, c, c.ExtendBy, func() (*spec.Tile, error) {
@@ -218,7 +246,11 @@ func (j *Job) fetch(ctx context.Context, number uint64) (*spec.Tile, error) {
 			if err != nil {
 				return nil, err
 			}
-			return checkTile(c, number, data)
+			tile, err := upstream.ParseTile(c, number, data)
+			if err == nil && checked {
+				_, err = c.CheckTiles([]*spec.Tile{tile})
+			}
+			return tile, err
 		})
 	}
 	tile, err := audit.Retrying(ctx, j.Servers, &j.quick, from)
@@ -234,7 +266,7 @@ func (j *Job) join(ctx context.Context, numbers []uint64, tiles []*spec.Tile) er
 		if i := slices.Index(numbers, number); i >= 0 {
 			return tiles[i], nil
 		}
-		return j.heldTile(ctx, number)
+		return loadTile(ctx, j.folder, j.Chain, number)
 	}
 	link := func(number uint64) error {
 		tile, err := tileAt(number)
@@ -261,27 +293,28 @@ func (j *Job) join(ctx context.Context, numbers []uint64, tiles []*spec.Tile) er
 	return nil
 }
 
-// heldTile does not check the tile again.
-func (j *Job) heldTile(ctx context.Context, number uint64) (*spec.Tile, error) {
-	return load(ctx, j.folder, spec.TileFile(number), j.Chain.MaxTileSize(), func(data []byte) (*spec.Tile, error) {
-		return upstream.ParseTile(j.Chain, number, data)
-	})
-}
-
 // finish writes all but the tiles. It leaves out later handovers than theirs, which no hearing has covered.
-func (j *Job) finish(ctx context.Context, index spec.Index) (spec.Index, error) {
+// So many of the folder's handovers have been checked.
+func (j *Job) finish(ctx context.Context, index spec.Index, checked uint64) (spec.Index, error) {
 	c := j.Chain
-	last, err := j.heldTile(ctx, index.LastTile)
+	last, err := loadTile(ctx, j.folder, c, index.LastTile)
 	if err != nil {
 		return index, err
 	}
 	index.Handovers = c.CommitteeAt(last.Blocks.NextHeader.Epoch + 1).Number
-	for number := uint64(1); number <= index.Handovers && err == nil; number++ {
+	err = j.folder.checkListed(j.held, index)
+	for number := checked + 1; number <= index.Handovers && err == nil; number++ {
+		var h *spec.Handover
 		if !j.held.handovers[number] {
 			err = j.write(spec.HandoverFile(number), c.Committee(number).Handover().Bytes())
+		} else if h, err = loadHandover(ctx, j.folder, number, c.Committee(number-1).ID()); err == nil {
+			err = blame(j.folder, spec.HandoverFile(number), c.Extend(h))
 		}
 	}
-	err = errors.Join(err, j.write(spec.InfoFile, c.Info()), j.write(spec.LineageFile, c.ExportedLineage(index.Handovers)))
+	if err != nil {
+		return index, damaged(err)
+	}
+	err = errors.Join(j.write(spec.InfoFile, c.Info()), j.write(spec.LineageFile, c.ExportedLineage(index.Handovers)))
 	if err != nil {
 		return index, err
 	}
