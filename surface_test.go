@@ -114,7 +114,7 @@ func TestAReaderLinksNoneOfOurOwnArithmetic(t *testing.T) {
 	for file, wanted := range map[string]bool{
 		"pvss/check.go": true, "curve/curve.go": true, // or the test would be looking at nothing
 		"curve/batch.go": false, "curve/few.go": false, "curve/table.go": false, "curve/hints.go": false,
-		"curve/fixed.go": false, "curve/buckets.go": false, "curve/ladder.go": false,
+		"curve/fixed.go": false, "curve/buckets.go": false, "curve/ladder.go": false, "curve/roots.go": false,
 	} {
 		if _, err := os.Stat(crypto + file); err != nil {
 			t.Error(err)

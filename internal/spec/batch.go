@@ -12,7 +12,7 @@ func CheckOpenings(v []byte, openings []Opening) error {
 	if len(openings) == 0 || len(v) != len(openings)*curve.G2Size {
 		return malformed("openings", "wrong number")
 	}
-	if ss, vs := decompressOpenings(v, openings); len(ss) < len(openings) || !pvss.AllOpenAsReader(ss, vs) {
+	if ss, vs := decompressTogether(v, openings); len(ss) < len(openings) || !pvss.AllOpenAsReader(ss, vs) {
 		return invalid("openings", "one does not open its V")
 	}
 	return nil
@@ -20,7 +20,10 @@ func CheckOpenings(v []byte, openings []Opening) error {
 
 // CountOpened returns how many openings come before the first that [CheckOpenings] refuses. v may go on beyond them.
 func CountOpened(v []byte, openings []Opening) int {
-	ss, vs := decompressOpenings(v, openings)
+	return countOpening(decompressTogether(v, openings))
+}
+
+func countOpening(ss []curve.G1, vs []curve.G2) int {
 	if len(ss) == 0 || pvss.AllOpenAsReader(ss, vs) {
 		return len(ss)
 	}
@@ -35,18 +38,15 @@ func CountOpened(v []byte, openings []Opening) int {
 	return good
 }
 
-// decompressOpenings stops before the first opening or V that is no point of its curve.
-func decompressOpenings(v []byte, openings []Opening) ([]curve.G1, []curve.G2) {
-	ss, vs := make([]curve.G1, len(openings)), make([]curve.G2, len(openings))
+// decompressTogether stops before the first opening or V that is no point of its curve.
+func decompressTogether(v []byte, openings []Opening) ([]curve.G1, []curve.G2) {
+	encoded := make([]byte, 0, len(openings)*curve.G1Size)
 	for i := range openings {
-		var errS, errV error
-		ss[i], errS = curve.Decompress(openings[i][:])
-		vs[i], errV = curve.DecompressG2(v[i*curve.G2Size:][:curve.G2Size])
-		if errS != nil || errV != nil {
-			return ss[:i], vs[:i]
-		}
+		encoded = append(encoded, openings[i][:]...)
 	}
-	return ss, vs
+	ss := curve.DecompressMany(encoded)
+	vs := curve.DecompressManyG2(v[:len(ss)*curve.G2Size])
+	return ss[:len(vs)], vs
 }
 
 // CheckRounds is [Chain.CheckRound] for many rounds, whose openings it checks together.
@@ -65,12 +65,17 @@ func (c *Chain) CheckRounds(rounds []*Round) (good int, err error) {
 	return good, err
 }
 
-// countOpened returns how many rounds come before the first whose opening does not open its V.
+// countOpened is [CountOpened] for a reader's program, which links none of our own arithmetic.
 func (c *Chain) countOpened(rounds []*Round) int {
-	var v []byte
-	var openings []Opening
+	var ss []curve.G1
+	var vs []curve.G2
 	for _, r := range rounds {
-		v, openings = append(v, r.Proof.V...), append(openings, r.Proof.Opening)
+		s, errS := curve.Decompress(r.Proof.Opening[:])
+		v, errV := curve.DecompressG2(r.Proof.V)
+		if errS != nil || errV != nil {
+			break
+		}
+		ss, vs = append(ss, s), append(vs, v)
 	}
-	return CountOpened(v, openings)
+	return countOpening(ss, vs)
 }

@@ -198,23 +198,27 @@ func TestVectors(t *testing.T) {
 	}
 }
 
+func setOfVector(t *testing.T, input string) (epoch uint64, set dealing.Set) {
+	var doc struct {
+		Epoch               uint64
+		Commitments, Shares []spec.Hex
+	}
+	if err := json.Unmarshal([]byte(input), &doc); err != nil {
+		t.Fatal(err)
+	}
+	return doc.Epoch, dealing.Set{Commitments: slices.Concat(doc.Commitments...), Shares: slices.Concat(doc.Shares...)}
+}
+
 // Members check shares in other arithmetic than readers, and must come to the same verdict.
 func TestMembersAgreeWithReadersOnShares(t *testing.T) {
 	for _, v := range readVectors("shares") {
-		var doc struct {
-			Epoch               uint64
-			Commitments, Shares []spec.Hex
-		}
-		if err := json.Unmarshal([]byte(v.Input), &doc); err != nil {
-			t.Fatal(err)
-		}
-		set := dealing.Set{Commitments: slices.Concat(doc.Commitments...), Shares: slices.Concat(doc.Shares...)}
+		epoch, set := setOfVector(t, v.Input)
 		if v.Known > 0 {
 			continue
 		}
 		scheme := readChain(v.Chain).Committee(0).Scheme()
-		_, member := scheme.Verify(doc.Epoch, set)
-		_, reader := scheme.VerifyAsReader(doc.Epoch, set)
+		_, member := scheme.Verify(epoch, set)
+		_, reader := scheme.VerifyAsReader(epoch, set)
 		if fmt.Sprint(member) != fmt.Sprint(reader) {
 			t.Errorf("%s: a member says %v, and a reader %v", v.Name, member, reader)
 		}

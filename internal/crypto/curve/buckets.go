@@ -105,7 +105,7 @@ func signedDigits(s Scalar, width int) func(yield func(place, digit int) bool) {
 	return func(yield func(place, digit int) bool) {
 		limbs, carry := s.Bits(), 0
 		for place := range fr.Bits/width + 1 {
-			digit := carry + bitsAt(limbs, place*width, width)
+			digit := carry + bitsAt(limbs[:], place*width, width)
 			carry = 0
 			if digit > 1<<(width-1) {
 				digit, carry = digit-1<<width, 1

@@ -39,7 +39,7 @@ func combineFew[P Point](points []P, scalars []Scalar) P {
 func sparseDigits(limbs [4]uint64) func(yield func(power, digit int) bool) {
 	return func(yield func(power, digit int) bool) {
 		for power, carry := 0, 0; power <= fr.Bits; {
-			window := bitsAt(limbs, power, digitBits) + carry
+			window := bitsAt(limbs[:], power, digitBits) + carry
 			if window%2 == 0 { // any carry moves up with the zeros
 				power += min(digitBits, bits.TrailingZeros(uint(window)))
 				continue

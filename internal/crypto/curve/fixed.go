@@ -11,26 +11,22 @@ import (
 // The types in this file multiply points that never change, from tables of their multiples.
 // Each builds its table when it is first used, and is safe for concurrent use.
 
-// A Base is a point that is multiplied often. That takes 36 additions and no doubling.
+// A Base is a point that is multiplied often. That takes an addition for each digit of the scalar, and no doubling.
 type Base[P Point] struct {
 	Point P
+	Width int // of a digit, in bits; each more doubles the table
 
 	once      sync.Once
-	multiples [][]P // [d − 1][w] is d·2^(w·baseWidth)·Point
+	multiples [][]P // [d − 1][w] is d·2^(w·Width)·Point
 }
-
-const (
-	baseWidth   = 7
-	baseWindows = fr.Bits/baseWidth + 1
-)
 
 func (b *Base[P]) build() {
 	batch, powers := NewBatch[P](), []P{b.Point}
-	for w := 1; w < baseWindows; w++ {
-		powers = append(powers, batch.horner([]P{baseWidth: powers[w-1]}))
+	for range fr.Bits / b.Width {
+		powers = append(powers, batch.horner(append(make([]P, b.Width), powers[len(powers)-1])))
 	}
-	sums := make([]P, baseWindows)
-	for range 1 << (baseWidth - 1) {
+	sums := make([]P, len(powers))
+	for range 1 << (b.Width - 1) {
 		AddAll(batch, sums, powers)
 		b.multiples = append(b.multiples, slices.Clone(sums))
 	}
@@ -42,7 +38,7 @@ func (b *Base[P]) AddTo(points []P, scalars []Scalar) []P {
 	sums := newBuckets(NewBatch[P](), len(points))
 	for i := range points {
 		sums.add(i, 1, &points[i])
-		for w, digit := range signedDigits(scalars[i], baseWidth) {
+		for w, digit := range signedDigits(scalars[i], b.Width) {
 			sums.add(i, digit, &b.multiples[max(digit, -digit)-1][w])
 		}
 	}

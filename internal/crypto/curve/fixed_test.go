@@ -13,7 +13,7 @@ func TestFixedPointsAreMultipliedAsGnarkDoesIt(t *testing.T) {
 		scalars = append(scalars, *new(curve.Scalar).SetInt64(small))
 	}
 	points = append(points, points[0], curve.Neg1(points[0]))
-	base1, base2 := &curve.Base[curve.G1]{Point: points[0]}, &curve.Base[curve.G2]{Point: curve.Gen2}
+	base1, base2 := &curve.Base[curve.G1]{Point: points[0], Width: 7}, &curve.Base[curve.G2]{Point: curve.Gen2, Width: 11}
 	row := &curve.Row{Points: points}
 	sums1, sums2 := base1.AddTo(make([]curve.G1, len(scalars)), scalars), base2.AddTo(make([]curve.G2, len(scalars)), scalars)
 	for i, s := range scalars {

@@ -16,11 +16,11 @@ const sieveBits = 80
 // and those sums give the weighted one by doubling. So both cost about ten additions for a point, and err at 2^-80.
 //
 // Every addition, doubling and test is gnark-crypto's, so readers may use it. journal/checking-history.md has the costs.
-type Sieve struct{ weights [][4]uint64 }
+type Sieve struct{ weights [][2]uint64 }
 
 // NewSieve draws so many weights. The points must be fixed before that, or the weights be kept from their maker.
 func NewSieve(count int) Sieve {
-	weights, random := make([][4]uint64, count), make([]byte, 16*count)
+	weights, random := make([][2]uint64, count), make([]byte, 16*count)
 	rand.Read(random)
 	for i := range weights {
 		weights[i][0] = binary.LittleEndian.Uint64(random[16*i:])
@@ -86,7 +86,7 @@ func sift[P Point, S any, Sum summer[P, S]](s Sieve, points []P) (total S, owed 
 			if i%256 == 0 {
 				background.Yield()
 			}
-			if digit := bitsAt(s.weights[i], low, count); digit != 0 {
+			if digit := bitsAt(s.weights[i][:], low, count); digit != 0 {
 				Sum(&buckets[digit]).AddMixed(&points[i])
 			}
 		}
@@ -125,7 +125,7 @@ func allInGroup[S any, Sum interface {
 }
 
 // bitsAt returns some bits of a number, whose limbs begin with the lowest.
-func bitsAt(limbs [4]uint64, at, count int) int {
+func bitsAt(limbs []uint64, at, count int) int {
 	var word uint64
 	if i := at / 64; i < len(limbs) {
 		word = limbs[i] >> (at % 64)

@@ -155,24 +155,18 @@ func (s *Scheme) verifyProofs(epoch uint64, commitments []*parsed) {
 	var claimed []*parsed
 	for _, c := range commitments {
 		background.Yield()
-		claim, err := s.decompressClaim(epoch, c.bytes)
-		if c.sharing, c.err = claim.Sharing, err; err == nil {
-			claims, claimed = append(claims, claim), append(claimed, c)
+		c.sharing.V, c.err = curve.DecompressG2(c.bytes[atV:atR])
+		if c.err == nil {
+			c.sharing.R, c.err = curve.Decompress(c.bytes[atR:atProof])
+		}
+		if c.err == nil {
+			context, proof := s.Context(epoch, Dealer(c.bytes)), c.bytes[atProof:atSharesHash]
+			claims, claimed = append(claims, pvss.Claim{Sharing: c.sharing, Context: context, Proof: proof}), append(claimed, c)
 		}
 	}
 	for i, err := range pvss.VerifyProofs(claims) { // which makes the subgroup checks
 		claimed[i].err = err
 	}
-}
-
-// decompressClaim leaves the subgroup checks to its caller.
-func (s *Scheme) decompressClaim(epoch uint64, commitment []byte) (claim pvss.Claim, err error) {
-	claim.Context, claim.Proof = s.Context(epoch, Dealer(commitment)), commitment[atProof:atSharesHash]
-	claim.V, err = curve.DecompressG2(commitment[atV:atR])
-	if err == nil {
-		claim.R, err = curve.Decompress(commitment[atR:atProof])
-	}
-	return claim, err
 }
 
 func (s *Scheme) verifyProofsAsReader(epoch uint64, commitments []*parsed) {

@@ -23,17 +23,11 @@ func (s *Scheme) AllSound(epochs []Decided, withShares bool) bool {
 	var rounds []curve.G2
 	for _, e := range epochs {
 		more, ok := s.signedClaims(e)
-		if !ok || len(e.V) != s.Rounds*curve.G2Size {
+		vs := curve.DecompressManyG2(e.V)
+		if !ok || len(vs) != s.Rounds {
 			return false
 		}
-		claims = append(claims, more...)
-		for encoded := range slices.Chunk(e.V, curve.G2Size) {
-			v, err := curve.DecompressG2(encoded)
-			if err != nil {
-				return false
-			}
-			rounds = append(rounds, v)
-		}
+		claims, rounds = append(claims, more...), append(rounds, vs...)
 	}
 	q := s.Committee.Threshold()
 	if !pvss.AllProvedAsReader(claims, pvss.GuessFirstMoves(claims), q, rounds) {
@@ -48,7 +42,7 @@ func (s *Scheme) AllSound(epochs []Decided, withShares bool) bool {
 			dealers = append(dealers, claim.Sharing)
 		}
 		rs := pvss.Mix1(pvss.Rs(dealers), s.Rounds)
-		rows, err := s.rows(e.Set, dealers, rounds[i*s.Rounds:], rs, decompressEach)
+		rows, err := s.rows(e.Set, dealers, rounds[i*s.Rounds:], rs, decompressTogether)
 		if err != nil {
 			return false
 		}
@@ -63,18 +57,31 @@ func (s *Scheme) signedClaims(e Decided) (claims []pvss.Claim, ok bool) {
 		return nil, false
 	}
 	last := -1
+	var encodedV, encodedR []byte
 	for c := range slices.Chunk(e.Commitments, CommitmentSize) {
 		dealer := Dealer(c)
 		if dealer <= last || dealer >= len(s.Dealers) || !ed25519.Verify(s.Dealers[dealer], s.signed(e.Epoch, c), c[atSignature:]) {
 			return nil, false
 		}
-		claim, err := s.decompressClaim(e.Epoch, c)
-		if err != nil {
-			return nil, false
-		}
-		claims, last = append(claims, claim), dealer
+		claims = append(claims, pvss.Claim{Context: s.Context(e.Epoch, dealer), Proof: c[atProof:atSharesHash]})
+		encodedV, encodedR, last = append(encodedV, c[atV:atR]...), append(encodedR, c[atR:atProof]...), dealer
+	}
+	vs, rs := curve.DecompressManyG2(encodedV), curve.DecompressMany(encodedR)
+	if len(vs) < len(claims) || len(rs) < len(claims) {
+		return nil, false
+	}
+	for k := range claims {
+		claims[k].V, claims[k].R = vs[k], rs[k]
 	}
 	return claims, true
+}
+
+func decompressTogether(encoded []byte) ([]curve.G1, error) {
+	points := curve.DecompressMany(encoded)
+	if len(points)*curve.G1Size < len(encoded) {
+		return nil, curve.ErrPoint
+	}
+	return points, nil
 }
 
 // Culprit returns the first row of shares that is wrong in a set, and whose share that is, if it is one alone.

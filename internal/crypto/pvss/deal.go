@@ -53,7 +53,7 @@ type Claim struct {
 // the others' secrets, or steer R so that one round's shares open a later round. It also checks that V and R,
 // which must be on their curves, are in their groups. Each verdict is exact, and independent of the other claims.
 func VerifyProofs(claims []Claim) []error {
-	moves, challenges, errs := recommitAll(claims)
+	moves, challenges, errs := generator.recommitAll(claims)
 	for i, claim := range claims {
 		if errs[i] == nil {
 			errs[i] = claim.checkChallenge(claim.Context, challenges[i], moves.A[i], moves.B[i])
@@ -63,7 +63,7 @@ func VerifyProofs(claims []Claim) []error {
 }
 
 // recommitAll makes all the checks of [VerifyProofs] but that of the hash.
-func recommitAll(claims []Claim) (FirstMoves, []curve.Scalar, []error) {
+func (g *generators) recommitAll(claims []Claim) (FirstMoves, []curve.Scalar, []error) {
 	errs, vs, rs := make([]error, len(claims)), make([]curve.G2, len(claims)), make([]curve.G1, len(claims))
 	var parts [3][]curve.Scalar // the challenges, and the responses for V and for R
 	for i, claim := range claims {
@@ -84,7 +84,7 @@ func recommitAll(claims []Claim) (FirstMoves, []curve.Scalar, []error) {
 			errs[i] = curve.ErrPoint
 		}
 	}
-	return FirstMoves{base2.AddTo(vs, parts[1]), base1.AddTo(rs, parts[2])}, parts[0], errs
+	return FirstMoves{g.g2.AddTo(vs, parts[1]), g.g1.AddTo(rs, parts[2])}, parts[0], errs
 }
 
 // VerifyProofAsReader is [VerifyProofs] in gnark-crypto's arithmetic alone, for a V and an R that are in their groups.

@@ -20,10 +20,14 @@ var H = curve.HashToG1("base", nil)
 
 // Members multiply these points by tables.
 var (
-	baseH = curve.Base[curve.G1]{Point: H}
-	base1 = curve.Base[curve.G1]{Point: curve.Gen1}
-	base2 = curve.Base[curve.G2]{Point: curve.Gen2}
+	baseH     = curve.Base[curve.G1]{Point: H, Width: 7}
+	generator = generators{curve.Base[curve.G1]{Point: curve.Gen1, Width: 7}, curve.Base[curve.G2]{Point: curve.Gen2, Width: 7}}
 )
+
+type generators struct {
+	g1 curve.Base[curve.G1]
+	g2 curve.Base[curve.G2]
+}
 
 // A Key is a member's encryption key, dk·Gen1, with its twin in G2.
 type Key struct {

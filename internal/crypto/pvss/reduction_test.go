@@ -35,7 +35,7 @@ func (c *challenger) oracle(p curve.G1) curve.G1 {
 
 // programH makes h the base of every secret until the test ends, so the test cannot be parallel.
 func programH(t *testing.T, h curve.G1) {
-	set := func(h curve.G1) { H, baseH = h, curve.Base[curve.G1]{Point: h} }
+	set := func(h curve.G1) { H, baseH = h, curve.Base[curve.G1]{Point: h, Width: 7} }
 	hashed := H
 	t.Cleanup(func() { set(hashed) })
 	set(h)

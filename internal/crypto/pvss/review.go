@@ -14,11 +14,16 @@ type FirstMoves struct {
 	B []curve.G1
 }
 
+// wideGenerator takes 24 additions in place of 37, for tables of 7 MB.
+var wideGenerator = generators{
+	curve.Base[curve.G1]{Point: curve.Gen1, Width: 11}, curve.Base[curve.G2]{Point: curve.Gen2, Width: 11},
+}
+
 // GuessFirstMoves works them out in the members' arithmetic, which is quick. [AllProvedAsReader] does not trust it.
 func GuessFirstMoves(claims []Claim) (moves FirstMoves) {
 	const sideBySide = 256 // which share their inversions, and fit a cache
 	for some := range slices.Chunk(claims, sideBySide) {
-		some, _, _ := recommitAll(some)
+		some, _, _ := wideGenerator.recommitAll(some)
 		moves.A, moves.B = append(moves.A, some.A...), append(moves.B, some.B...)
 	}
 	return moves

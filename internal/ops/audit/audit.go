@@ -50,12 +50,12 @@ type Audit struct {
 	Bookmark *Bookmark
 }
 
-// A batch is large enough that its fixed costs are a few percent. At 120 members it takes a core about
-// a second for proofs, two for transcripts and eight for shares.
+// A batch is large enough that its fixed costs are a few percent.
+// At 120 members it takes a core half a second for proofs, and otherwise six.
 const (
-	// RoundsPerBatch is for proofs alone.
-	RoundsPerBatch = 8192
-	setsPerBatch   = 64
+	RoundsPerBatch      = 8192 // of proofs alone
+	transcriptsPerBatch = 256  // epochs
+	sharesPerBatch      = 64   // epochs
 )
 
 // Run returns nil if everything is valid. An error that wraps [spec.ErrInvalid]
@@ -105,10 +105,8 @@ func (a Audit) eachBatch(
 		return nil
 	}
 	c := a.Chain
-	before, most := c.HeightOf(c.EpochOf(first))-1, RoundsPerBatch/c.RoundsThrough(1)
-	if a.Depth > Proofs {
-		most = setsPerBatch / uint64(c.EpochsPerBlock)
-	}
+	epochs := [...]int{Proofs: RoundsPerBatch / c.RoundsPerEpoch, Transcripts: transcriptsPerBatch, Shares: sharesPerBatch}
+	before, most := c.HeightOf(c.EpochOf(first))-1, uint64(epochs[a.Depth]/c.EpochsPerBlock)
 	blocks := c.HeightOf(c.EpochOf(last)) - before
 	size := BatchSize(blocks, most)
 	return InOrder(ctx, int((blocks-1)/size+1), func(ctx context.Context, i int) (*batch, error) {

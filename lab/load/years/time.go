@@ -165,7 +165,7 @@ func (t *Trial) exported() uint64 { return ((t.made.Blocks - 2) / 4) * 4 * round
 
 // atEachSize times a row on the newest rounds, and on more of them when it has more cores.
 func (t *Trial) atEachSize(ctx context.Context, row string) error {
-	blocks := map[string]float64{"verify": 4096, "refill": 4096, "proofs": 4096, "transcripts": 384, "shares": 128}[row]
+	blocks := map[string]float64{"verify": 4096, "refill": 4096, "proofs": 4096, "transcripts": 256, "shares": 128}[row]
 	last, most := t.made.Last, t.made.Last
 	if row == "verify" {
 		last, most = t.exported(), t.exported()
@@ -176,7 +176,7 @@ func (t *Trial) atEachSize(ctx context.Context, row string) error {
 		for _, scale := range t.Scales {
 			rounds := min(most, max(1, uint64(blocks*scale*float64(cores)))*roundsPerBlock)
 			args, enough := []string{"audit", "--url", t.url, "--depth", row}, (func(string) bool)(nil)
-			args = append(args, "--afresh", "--from", fmt.Sprint(last-rounds+1), "--to", fmt.Sprint(last))
+			args = append(args, "--from", fmt.Sprint(last-rounds+1), "--to", fmt.Sprint(last))
 			if row == "verify" {
 				args = append([]string{"verify", t.path("export")}, args[len(args)-4:]...)
 			} else if row == "refill" {
