@@ -39,7 +39,7 @@ Carrying names over from the genesis would last only until each member's first r
 
 ## Speed
 
-`lab/fake/longchain/export.sh DIR CORES` exports from one member of a chain of 120, over loopback. The member shared the two cores, on a busy machine.
+These are the first figures, and [later ones](checking-history.md) replace them. A script exported from one member of a chain of 120, over loopback. The member shared the two cores, on a busy machine.
 
 | on 2 cores | files | `export`, s | `verify`, s | peak memory of either |
 | --- | --- | --- | --- | --- |

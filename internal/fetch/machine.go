@@ -101,7 +101,7 @@ func (m *machine) recordSize(part history.Part, number uint64) int {
 
 // costly gives the most records in a request, for the parts that cost more time to check and store
 // than to carry. That many are at most a quarter of a second of work, and enough for a check to share its fixed costs.
-var costly = [history.Parts]uint64{history.Seals: 64, history.Openings: 4096, history.Claims: history.MostClaims}
+var costly = [history.Parts]uint64{history.Seals: 256, history.Openings: 4096, history.Claims: history.MostClaims}
 
 // batch is how many records to ask for in so many bytes, going down from the one before end.
 func (m *machine) batch(part history.Part, end uint64, bytes int) uint64 {

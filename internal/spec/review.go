@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
-	"tallyglass.example/tallyglass/internal/sys/background"
+	"tallyglass.example/tallyglass/internal/crypto/multisig"
 )
 
 // The checks in this file are for long runs of history. Each gives the verdict of a check of one item, for many
@@ -15,7 +14,7 @@ import (
 
 // CheckCertificates is [Chain.CheckCertificate] for many epochs, whose V it does not read.
 func (c *Chain) CheckCertificates(epochs []Epoch) (good int, err error) {
-	signed := len(epochs) > 1 && c.allCertified(epochs)
+	signed := len(epochs) > c.Newest().Size()/4 && c.allCertified(epochs)
 	for i, e := range epochs {
 		if signed {
 			err = c.accept(e.Header)
@@ -30,28 +29,22 @@ func (c *Chain) CheckCertificates(epochs []Epoch) (good int, err error) {
 }
 
 func (c *Chain) allCertified(epochs []Epoch) bool {
-	var keys []curve.G2
-	var hashed, sums []curve.G1
+	var all []multisig.Signed
 	seen := map[Hash]bool{} // a seal mostly ends with the next one's first certificate
+	keys := map[*Committee]multisig.Keys{}
 	for _, e := range epochs {
-		background.Yield()
-		pair := e.Certificate.Pin(e.Header.Hash())
-		if seen[pair] {
-			continue
-		}
 		committee, err := c.CommitteeOf(e.Header)
 		if err != nil || committee.checkForm(e.Header, e.Certificate) != nil {
 			return false
 		}
-		key, sum, err := committee.SigningKeys().Open(e.Certificate)
-		if err != nil {
-			return false
+		if _, known := keys[committee]; !known {
+			keys[committee] = committee.SigningKeys()
 		}
-		keys, sums, seen[pair] = append(keys, key), append(sums, sum), true
-		hashed = append(hashed, curve.HashToG1(CertificateTag, e.Header.Bytes()))
+		if pair := e.Certificate.Pin(e.Header.Hash()); !seen[pair] {
+			all, seen[pair] = append(all, multisig.Signed{Keys: keys[committee], Message: e.Header.Bytes(), Sum: e.Certificate}), true
+		}
 	}
-	_, inGroup := curve.NewSieve(len(sums)).Sum1(sums)
-	return inGroup && curve.AllSigned(keys, hashed, sums)
+	return multisig.AllVerify(CertificateTag, all)
 }
 
 // CheckSeals is [Chain.CheckSeal] for many seals, and then [Chain.CheckCertificates] for any more epochs.

@@ -49,35 +49,25 @@ func (k Keys) Signers(sum []byte) (signers []int) {
 
 // Verify checks that exactly a quorum signed a message under a tag.
 func (k Keys) Verify(tag string, message, sum []byte) error {
-	key, point, err := k.Open(sum)
-	if err == nil && !curve.Signed(key, curve.HashToG1(tag, message), point) {
-		return errWrong
-	}
-	return err
-}
-
-var errWrong = errors.New("the signature is wrong")
-
-// Open returns the joint key of a sum's signers, if they are exactly a quorum, and its point, which may lie outside G1.
-func (k Keys) Open(sum []byte) (key curve.G2, point curve.G1, err error) {
 	if len(sum) != k.Size() {
-		return key, point, errors.New("wrong length")
+		return errors.New("wrong length")
 	}
 	signers, set := k.Signers(sum), 0
 	for _, b := range sum[:k.bitmapSize()] {
 		set += bits.OnesCount8(b)
 	}
 	if len(signers) != k.Quorum || set != len(signers) {
-		return key, point, fmt.Errorf("it must name exactly %d members", k.Quorum)
+		return fmt.Errorf("it must name exactly %d members", k.Quorum)
 	}
-	var total curve.G2Sum
+	var key curve.G2Sum
 	for _, i := range signers {
-		total.AddMixed(&k.Members[i])
+		key.AddMixed(&k.Members[i])
 	}
-	if point, err = curve.Decompress(sum[k.bitmapSize():]); err != nil {
-		return key, point, errWrong
+	point, err := curve.Decompress(sum[k.bitmapSize():])
+	if err != nil || !curve.Signed(*new(curve.G2).FromJacobian(&key), curve.HashToG1(tag, message), point) {
+		return errors.New("the signature is wrong")
 	}
-	return *key.FromJacobian(&total), point, nil
+	return nil
 }
 
 // A Collector gathers signatures on one message. Each member has one try.
