@@ -158,7 +158,7 @@ func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 	return r.print(cmd)
 }
 
-// bookmark is shared only by the runs of one audit, by one release. It has no path if the user has no cache folder.
+// bookmark is shared only by the runs of one audit, by one release. Without a cache folder it has no path.
 func (f *auditFlags) bookmark(a audit.Audit) *audit.Bookmark {
 	cache, err := os.UserCacheDir()
 	if err != nil {
@@ -168,7 +168,8 @@ func (f *auditFlags) bookmark(a audit.Audit) *audit.Bookmark {
 	if f.dir == "" {
 		dir = ""
 	}
-	job := fmt.Appendf(nil, "%q %v %q %q %d %d %q", version.String(), a.Chain.Hash(), f.urls, dir, a.Depth, a.First, f.to.text)
+	job := fmt.Appendf(nil, "%q %v %q %q %d %d %q",
+		version.String(), a.Chain.Hash(), f.urls, dir, a.Depth, a.First, f.to.text)
 	mark := &audit.Bookmark{Path: filepath.Join(cache, "tallyglass", "audits", fmt.Sprintf("%x", sha256.Sum256(job)))}
 	if f.afresh {
 		mark.Remove()
@@ -182,7 +183,8 @@ func logProgress(a audit.Audit) func(round uint64) {
 	return func(round uint64) {
 		if took := time.Since(began); took > every.Interval {
 			pace := float64(round-max(a.First-1, a.Bookmark.Resumed)) / took.Seconds()
-			done, left := 100*(round-a.First+1)/(a.Last-a.First+1), time.Duration(float64(a.Last-round)/pace)*time.Second
+			done := 100 * (round - a.First + 1) / (a.Last - a.First + 1)
+			left := time.Duration(float64(a.Last-round)/pace) * time.Second
 			every.Do(func() {
 				slog.Info("verified", "through", round, "of", a.Last, "percent", done, "per_second", int(pace), "left", left)
 			})

@@ -130,7 +130,9 @@ func (f *verifyFlags) verifyExport(cmd *cobra.Command, place string) error {
 	var progress export.Progress
 	var signers audit.Signers
 	var last *spec.Round
-	showTiles(cmd.ErrOrStderr(), &progress, func() { last, err = e.CheckRounds(cmd.Context(), from, to, &progress, &signers) })
+	showTiles(cmd.ErrOrStderr(), &progress, func() {
+		last, err = e.CheckRounds(cmd.Context(), from, to, &progress, &signers)
+	})
 	if err != nil {
 		return err
 	}

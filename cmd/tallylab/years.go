@@ -37,7 +37,7 @@ Every run starts with the files evicted from the page cache, and reads from one 
 	flags.Uint64Var(&days, "days", 365, "the chain's age")
 	flags.IntVar(&t.Members, "members", 120, "how many members it has")
 	flags.Uint64Var(&t.Every, "every", 360, "blocks between handovers; 360 is each of 120 members monthly")
-	flags.Uint64Var(&t.Dealt, "dealt", 8192, "how many of the newest blocks have dealer sets, at half a second of CPU each")
+	flags.Uint64Var(&t.Dealt, "dealt", 4096, "how many of the newest blocks have dealer sets, at a second of CPU each")
 	flags.StringSliceVar(&t.Rows, "rows", years.Rows, `what to time, or "" to only make the chain`)
 	flags.IntSliceVar(&t.Cores, "cores", []int{1}, "the counts of cores to try")
 	flags.Float64SliceVar(&t.Scales, "scales", []float64{1, 2}, "the lengths to try; 1 is about ten seconds, at any count of cores")

@@ -41,7 +41,8 @@ func (c *Chain) allCertified(epochs []Epoch) bool {
 			keys[committee] = committee.SigningKeys()
 		}
 		if pair := e.Certificate.Pin(e.Header.Hash()); !seen[pair] {
-			all, seen[pair] = append(all, multisig.Signed{Keys: keys[committee], Message: e.Header.Bytes(), Sum: e.Certificate}), true
+			seen[pair] = true
+			all = append(all, multisig.Signed{Keys: keys[committee], Message: e.Header.Bytes(), Sum: e.Certificate})
 		}
 	}
 	return multisig.AllVerify(CertificateTag, all)
@@ -51,7 +52,8 @@ func (c *Chain) allCertified(epochs []Epoch) bool {
 func (c *Chain) CheckSeals(seals []*Seal, more ...Epoch) (good int, err error) {
 	var certified []Epoch
 	for _, s := range seals {
-		if err = c.CheckLinks(s); err != nil {
+		err = c.CheckLinks(s)
+		if err != nil {
 			more = nil
 			break
 		}
@@ -67,7 +69,8 @@ func (c *Chain) CheckTiles(tiles []*Tile) (good int, err error) {
 	var v []byte
 	var openings []Opening
 	for _, t := range tiles {
-		if err = c.checkTileLinks(t); err != nil {
+		err = c.checkTileLinks(t)
+		if err != nil {
 			break
 		}
 		certified = append(certified, t.Blocks.Epochs...)
@@ -145,10 +148,12 @@ func (c *Chain) allSound(epochs []Epoch, sets []*EncryptedShares, withShares boo
 	var all []dealing.Decided
 	for i, e := range epochs {
 		h, s := e.Header, sets[i]
-		if s.Epoch != h.Epoch || HashCommitments(s.Commitments) != h.Commitments || (withShares && HashShares(s.Encrypted) != h.Shares) {
+		if s.Epoch != h.Epoch || HashCommitments(s.Commitments) != h.Commitments ||
+			(withShares && HashShares(s.Encrypted) != h.Shares) {
 			return false
 		}
-		all = append(all, dealing.Decided{Epoch: h.Epoch, Set: dealing.Set{Commitments: s.Commitments, Shares: s.Encrypted}, V: e.V})
+		set := dealing.Set{Commitments: s.Commitments, Shares: s.Encrypted}
+		all = append(all, dealing.Decided{Epoch: h.Epoch, Set: set, V: e.V})
 	}
 	return committee.Scheme().AllSound(all, withShares)
 }

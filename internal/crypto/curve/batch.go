@@ -10,10 +10,11 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/background"
 )
 
-// The arithmetic in this file, buckets.go, few.go, fixed.go, ladder.go, table.go, hints.go and roots.go is our own, and is for
-// servers and for checked guesses only: a test sees that a reader's program links none of it, and other tests
-// compare it with gnark-crypto's. That library's batches hand their work to new goroutines, which escape the
-// caller's thread priority. See journal/epoch-work.md and journal/a-members-cost.md.
+// The arithmetic in this file, buckets.go, few.go, fixed.go, ladder.go, table.go, hints.go and roots.go is our own, and
+// is only for servers, and for guesses that are checked: a test sees that a reader's program links none of it, and
+// other tests compare it with gnark-crypto's.
+// That library's batches hand their work to new goroutines, which escape the caller's thread priority.
+// See journal/epoch-work.md and journal/a-members-cost.md.
 
 // A Point is one of either curve.
 type Point interface{ G1 | G2 }

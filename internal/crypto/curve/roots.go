@@ -23,7 +23,8 @@ func decompressMany(encoded []byte, guess func([]fp.Element)) []G1 {
 	guesses := make([]fp.Element, len(points))
 	for i := range points {
 		var err error
-		if points[i].X, guesses[i], err = parseX(encoded[i*G1Size:][:G1Size]); err != nil {
+		points[i].X, guesses[i], err = parseX(encoded[i*G1Size:][:G1Size])
+		if err != nil {
 			points, guesses = points[:i], guesses[:i]
 			break
 		}
@@ -32,12 +33,14 @@ func decompressMany(encoded []byte, guess func([]fp.Element)) []G1 {
 	guess(guesses)
 	for i := range points {
 		p, b := &points[i], encoded[i*G1Size:][:G1Size]
-		if p.Y.Mul(&p.Y, &guesses[i]).LexicographicallyLargest() != largerY(b) {
+		p.Y.Mul(&p.Y, &guesses[i])
+		if p.Y.LexicographicallyLargest() != largerY(b) {
 			p.Y.Neg(&p.Y)
 		}
 		if p.IsInfinity() || !p.IsOnCurve() {
 			var err error
-			if *p, err = Decompress(b); err != nil {
+			*p, err = Decompress(b)
+			if err != nil {
 				return points[:i]
 			}
 		}
@@ -56,7 +59,8 @@ func decompressManyG2(encoded []byte, guess func([]fp.Element)) []G2 {
 	for i := range points {
 		p, b := &points[i], encoded[i*G2Size:][:G2Size]
 		var err error
-		if p.X.A1, _, err = parseX(b[:G1Size]); err != nil || p.X.A0.SetBytesCanonical(b[G1Size:]) != nil {
+		p.X.A1, _, err = parseX(b[:G1Size])
+		if err != nil || p.X.A0.SetBytesCanonical(b[G1Size:]) != nil {
 			points, guesses = points[:i], guesses[:i]
 			break
 		}
@@ -71,7 +75,8 @@ func decompressManyG2(encoded []byte, guess func([]fp.Element)) []G2 {
 	guess(guesses)
 	for i := range points {
 		p, b := &points[i], encoded[i*G2Size:][:G2Size]
-		if p.Y.MulByElement(&p.Y, &guesses[i]); !p.IsOnCurve() {
+		p.Y.MulByElement(&p.Y, &guesses[i])
+		if !p.IsOnCurve() {
 			p.Y.A0, p.Y.A1 = p.Y.A1, *new(fp.Element).Neg(&p.Y.A0)
 		}
 		if p.Y.LexicographicallyLargest() != largerY(b) {
@@ -79,7 +84,8 @@ func decompressManyG2(encoded []byte, guess func([]fp.Element)) []G2 {
 		}
 		if p.IsInfinity() || !p.IsOnCurve() {
 			var err error
-			if *p, err = DecompressG2(b); err != nil {
+			*p, err = DecompressG2(b)
+			if err != nil {
 				return points[:i]
 			}
 		}

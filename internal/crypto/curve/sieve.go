@@ -15,7 +15,7 @@ const sieveBits = 80
 // their group. Each bit of the weights picks a subset. If a point is outside the group, so is the sum of some subset,
 // and those sums give the weighted one by doubling. So both cost about ten additions for a point, and err at 2^-80.
 //
-// Every addition, doubling and test is gnark-crypto's, so readers may use it. journal/checking-history.md has the costs.
+// Every addition, doubling and test is gnark-crypto's, so readers may use it. journal/checking-history.md has more.
 type Sieve struct{ weights [][2]uint64 }
 
 // NewSieve draws so many weights. The points must be fixed before that, or the weights be kept from their maker.
@@ -111,10 +111,12 @@ func sift[P Point, S any, Sum summer[P, S]](s Sieve, points []P) (total S, owed 
 	return total, subsets[:len(points)]
 }
 
-// sieveWidth returns how many subsets are best made in a pass, which takes an addition for each point and two for each bucket.
+// sieveWidth returns how many subsets are best made in a pass.
+// A pass takes an addition for each point and two for each bucket.
 func sieveWidth(points int) int {
 	additions := func(width int) int { return (sieveBits + width - 1) / width * (points + 2<<width) }
-	return slices.MinFunc([]int{2, 3, 4, 5, 6, 7, 8, 9, 10, 12}, func(a, b int) int { return additions(a) - additions(b) })
+	widths := []int{2, 3, 4, 5, 6, 7, 8, 9, 10, 12}
+	return slices.MinFunc(widths, func(a, b int) int { return additions(a) - additions(b) })
 }
 
 func allInGroup[S any, Sum interface {

@@ -60,7 +60,8 @@ func (s *Scheme) signedClaims(e Decided) (claims []pvss.Claim, ok bool) {
 	var encodedV, encodedR []byte
 	for c := range slices.Chunk(e.Commitments, CommitmentSize) {
 		dealer := Dealer(c)
-		if dealer <= last || dealer >= len(s.Dealers) || !ed25519.Verify(s.Dealers[dealer], s.signed(e.Epoch, c), c[atSignature:]) {
+		if dealer <= last || dealer >= len(s.Dealers) ||
+			!ed25519.Verify(s.Dealers[dealer], s.signed(e.Epoch, c), c[atSignature:]) {
 			return nil, false
 		}
 		claims = append(claims, pvss.Claim{Context: s.Context(e.Epoch, dealer), Proof: c[atProof:atSharesHash]})
@@ -99,7 +100,8 @@ func (s *Scheme) Culprit(epoch uint64, set Set) (row, member int) {
 		return points, nil
 	}
 	_, _ = s.newReader(epoch).verify(set, decompress, func(rows ...pvss.Sharing) error { // any other fault is in no row
-		if row = slices.IndexFunc(rows, func(r pvss.Sharing) bool { return s.Committee.CheckAsReader(r) != nil }); row >= 0 {
+		row = slices.IndexFunc(rows, func(r pvss.Sharing) bool { return s.Committee.CheckAsReader(r) != nil })
+		if row >= 0 {
 			member = s.Committee.WrongShare(rows[row])
 		}
 		return nil

@@ -14,7 +14,7 @@ type Signed struct {
 }
 
 // AllVerify reports whether all pass [Keys.Verify]. It adds up what each member has signed, under secret weights.
-// So it takes a pairing for each member and none for a message, and pays from about a quarter as many messages as members.
+// So it takes a pairing for each member and none for a message, and pays from a message for four members.
 func AllVerify(tag string, all []Signed) bool {
 	sieve, signatures := curve.NewSieve(len(all)), make([]curve.G1, len(all))
 	byKey := map[curve.G2]*curve.G1Sum{}

@@ -21,7 +21,9 @@ var H = curve.HashToG1("base", nil)
 // Members multiply these points by tables.
 var (
 	baseH     = curve.Base[curve.G1]{Point: H, Width: 7}
-	generator = generators{curve.Base[curve.G1]{Point: curve.Gen1, Width: 7}, curve.Base[curve.G2]{Point: curve.Gen2, Width: 7}}
+	generator = generators{
+		curve.Base[curve.G1]{Point: curve.Gen1, Width: 7}, curve.Base[curve.G2]{Point: curve.Gen2, Width: 7},
+	}
 )
 
 type generators struct {

@@ -99,7 +99,8 @@ func (a Audit) Run(ctx context.Context) error {
 
 // eachBatch cuts some rounds at the ends of blocks, for [InOrder].
 func (a Audit) eachBatch(
-	ctx context.Context, first, last uint64, work func(context.Context, uint64, uint64) (*batch, error), take func(*batch) error,
+	ctx context.Context, first, last uint64,
+	work func(context.Context, uint64, uint64) (*batch, error), take func(*batch) error,
 ) error {
 	if first > last {
 		return nil

@@ -40,9 +40,12 @@ func (a Audit) read(ctx context.Context, first, last uint64) (b *batch, err erro
 	c := a.Chain
 	b = &batch{first: first, last: last, height: c.HeightOf(c.EpochOf(first))}
 	blocks := c.HeightOf(c.EpochOf(last)) - b.height + 1
-	if b.seals, err = gather(ctx, "the seal of height", b.height, blocks, a.Source.Seals); err != nil {
+	b.seals, err = gather(ctx, "the seal of height", b.height, blocks, a.Source.Seals)
+	if err != nil {
 		return nil, err
-	} else if b.openings, err = gather(ctx, "round", first, last-first+1, a.Source.Openings); err != nil {
+	}
+	b.openings, err = gather(ctx, "round", first, last-first+1, a.Source.Openings)
+	if err != nil {
 		return nil, err
 	}
 	for _, seal := range b.seals {
@@ -50,9 +53,12 @@ func (a Audit) read(ctx context.Context, first, last uint64) (b *batch, err erro
 	}
 	b.epochs = b.epochs[c.EpochOf(first)-c.FirstEpoch(b.height) : c.EpochOf(last)-c.FirstEpoch(b.height)+1]
 	if a.Depth > Proofs {
-		if b.sets, err = a.readSets(ctx, c.EpochOf(first), len(b.epochs)); err != nil {
+		b.sets, err = a.readSets(ctx, c.EpochOf(first), len(b.epochs))
+		if err != nil {
 			return nil, err
-		} else if b.records, err = gather(ctx, "the claims of height", b.height, blocks, a.Source.Claims); err != nil {
+		}
+		b.records, err = gather(ctx, "the claims of height", b.height, blocks, a.Source.Claims)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -160,7 +166,8 @@ func (a Audit) checkRecord(height uint64, r *registry.Record, before *spec.Seal,
 		err = r.Check(block[i].Header)
 	}
 	// A quorum that broke this chain of hashes could have stamps prove that a registered draw is void.
-	if err == nil && ((height == 1 && r.Before != spec.Hash{}) || (before != nil && r.Before != before.Epochs[0].Header.Claims)) {
+	broken := (height == 1 && r.Before != spec.Hash{}) || (before != nil && r.Before != before.Epochs[0].Header.Claims)
+	if err == nil && broken {
 		err = fmt.Errorf("%w record of claims: it does not follow from the block before", spec.ErrInvalid)
 	}
 	if err == nil {

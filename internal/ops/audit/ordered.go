@@ -10,7 +10,9 @@ import (
 
 // InOrder does work for 0 to count − 1 on every core, and gives the results to take in that order.
 // So the error that it returns is the earliest, and it holds only a few results however many there are.
-func InOrder[T any](ctx context.Context, count int, work func(context.Context, int) (T, error), take func(T) error) error {
+func InOrder[T any](
+	ctx context.Context, count int, work func(context.Context, int) (T, error), take func(T) error,
+) error {
 	type result struct {
 		value T
 		err   error

@@ -148,7 +148,8 @@ func loadHandovers(ctx context.Context, files Files, c *spec.Chain, count uint64
 		var unread error
 		for number := c.Newest().Number + 1; number <= count && len(l.Handovers) < atOnce && unread == nil; number++ {
 			var h *spec.Handover
-			if h, unread = loadHandover(ctx, files, number, from); unread == nil {
+			h, unread = loadHandover(ctx, files, number, from)
+			if unread == nil {
 				l.Handovers, from = append(l.Handovers, h), h.Header.NextCommittee
 			}
 		}

@@ -68,7 +68,8 @@ func (j *Job) Run(ctx context.Context) (index spec.Index, err error) {
 	return j.finish(ctx, index, handovers)
 }
 
-// damaged is for a fault in what the folder held before. That is not replaced, since it may be right and the servers wrong.
+// damaged is for a fault in what the folder held before.
+// That is not replaced, since it may be right and the servers wrong.
 func damaged(err error) error {
 	if history.IsLie(err) {
 		return fmt.Errorf("%w; move that file away, and run this again", err)
@@ -304,10 +305,11 @@ func (j *Job) finish(ctx context.Context, index spec.Index, checked uint64) (spe
 	index.Handovers = c.CommitteeAt(last.Blocks.NextHeader.Epoch + 1).Number
 	err = j.folder.checkListed(j.held, index)
 	for number := checked + 1; number <= index.Handovers && err == nil; number++ {
-		var h *spec.Handover
 		if !j.held.handovers[number] {
 			err = j.write(spec.HandoverFile(number), c.Committee(number).Handover().Bytes())
-		} else if h, err = loadHandover(ctx, j.folder, number, c.Committee(number-1).ID()); err == nil {
+		} else if h, unread := loadHandover(ctx, j.folder, number, c.Committee(number-1).ID()); unread != nil {
+			err = unread
+		} else {
 			err = blame(j.folder, spec.HandoverFile(number), c.Extend(h))
 		}
 	}
