@@ -72,6 +72,10 @@ That machine ran the old code a sixth slower than the stress run's did. These ru
 
 A night took 4.0 to 4.2 s and 59 MiB, both on one day and on three. An audit of shares takes 105 MiB on one core, and 1.9 GiB on 32. With all 32 busy, each core does a quarter to a third less.
 
+The last two changes were timed only on a crowded machine, once, by CPU time. `verify` went from 9,800 to 10,700 rounds a second.
+A refill did 8,100 from its start and, in another run, 10,000 after its first ten seconds, when its requests had grown. So **the refill's goal is not yet shown.**
+There a night took 9 s with 1,439 handovers, which are 3 ms each. With the 7,200 of five years and a listing of 660,000 files, it would take about 30 s (calculated).
+
 
 Calculated for five years, which are 78.9 million rounds, on 32 cores: `verify` 10 minutes, transcripts 95 minutes, and shares 4 hours.
 
@@ -80,6 +84,7 @@ Calculated for five years, which are 78.9 million rounds, on 32 cores: `verify` 
 - **Transcripts miss their goal,** and are at the ceiling for a confirmed check. Trusting the guesses would just reach it. So might guesses made wholly in AVX2, which would need formulas for both curves there.
 - The Ed25519 of curve25519-voi took 34 µs against 60, which is 6% of the whole. It was left, since an audit must refuse exactly the signatures that members do. A batch of signatures does not.
 - Own multiplications on gnark-crypto's additions came to about 490 µs a dealer on paper, against 410 for guesses, with more code.
+- Openings are fetched only where seals are held, so requests for 64 seals had kept their batches small. A refill still reads each seal back twice.
 - A night no longer finds damage to an old tile. Reading 13 GB in a minute would take 220 MB and 11,000 files a second from a cold disk, so that is left to `verify`.
 - The figures for a whole year are still to be measured: `tallylab years --bin TALLYGLASS --dir DIR --cores 1,8,32`.
 

@@ -18,6 +18,7 @@ func yearsCommand() *cobra.Command {
 		Short: "Make a year of rounds with handovers, and time export, verify, a refill and audits",
 		Long: `DIR keeps the chain and its export, so each row can be timed by a call of its own.
 The row verify needs the row export to have run. A year takes up to 10 GB.
+A refill is timed by the mirror's log, and needs a chain that takes it over 20 s.
 Every run starts with the files evicted from the page cache, and reads from one mirror over loopback.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -40,6 +41,6 @@ Every run starts with the files evicted from the page cache, and reads from one 
 	flags.Uint64Var(&t.Dealt, "dealt", 4096, "how many of the newest blocks have dealer sets, at a second of CPU each")
 	flags.StringSliceVar(&t.Rows, "rows", years.Rows, `what to time, or "" to only make the chain`)
 	flags.IntSliceVar(&t.Cores, "cores", []int{1}, "the counts of cores to try")
-	flags.Float64SliceVar(&t.Scales, "scales", []float64{1, 2}, "the lengths to try; 1 is about ten seconds, at any count of cores")
+	flags.Float64SliceVar(&t.Scales, "scales", []float64{1, 2}, "the lengths to try; 1 is 10 to 20 s, at any count of cores")
 	return cmd
 }

@@ -17,7 +17,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -165,10 +164,15 @@ func (t *Trial) exported() uint64 { return ((t.made.Blocks - 2) / 4) * 4 * round
 
 // atEachSize times a row on the newest rounds, and on more of them when it has more cores.
 func (t *Trial) atEachSize(ctx context.Context, row string) error {
-	blocks := map[string]float64{"verify": 4096, "refill": 4096, "proofs": 4096, "transcripts": 256, "shares": 128}[row]
+	blocks := map[string]float64{"verify": 4096, "refill": 8192, "proofs": 4096, "transcripts": 256, "shares": 128}[row]
 	last, most := t.made.Last, t.made.Last
 	if row == "verify" {
 		last, most = t.exported(), t.exported()
+	} else if row == "refill" { // a mirror that has fetched all that there is logs no more counts
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, 9*time.Minute)
+		defer cancel()
+		most /= 2
 	} else if row == "transcripts" || row == "shares" {
 		most = min(most, t.made.Dealt*roundsPerBlock)
 	}
@@ -207,8 +211,8 @@ func (t *Trial) refilled(rounds *uint64) func(line string) bool {
 			lacking = max(lacking, count*[]uint64{1: 1, roundsPerBlock, roundsPerBlock}[i])
 		}
 		held := t.made.Last - min(lacking, t.made.Last)
-		if counts == nil || held < *rounds || strings.Contains(line, "missing_shares=0") {
-			return strings.Contains(line, "history is complete")
+		if counts == nil || held < *rounds {
+			return false
 		}
 		*rounds = held
 		return true
