@@ -57,6 +57,7 @@ func rootCommand() *cobra.Command {
 		recordCommand(),
 		checkCommand(),
 		memberCommand(),
+		yearsCommand(),
 	)
 	return root
 }

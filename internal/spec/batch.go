@@ -9,27 +9,44 @@ import (
 // many there are. v is their compressed points end to end, and must come from
 // checked seals. A refusal does not say which opening was wrong.
 func CheckOpenings(v []byte, openings []Opening) error {
-	return checkOpenings(v, openings, pvss.AllOpen)
-}
-
-func checkOpenings(v []byte, openings []Opening, allOpen func([]curve.G1, []curve.G2) bool) error {
 	if len(openings) == 0 || len(v) != len(openings)*curve.G2Size {
 		return malformed("openings", "wrong number")
 	}
-	wrong := invalid("openings", "one does not open its V")
-	ss, vs := make([]curve.G1, len(openings)), make([]curve.G2, len(openings))
-	for i := range openings {
-		var errS, errV error
-		ss[i], errS = curve.Decompress(openings[i][:])
-		vs[i], errV = curve.ParseG2(v[i*curve.G2Size:][:curve.G2Size])
-		if errS != nil || errV != nil {
-			return wrong
-		}
-	}
-	if !allOpen(ss, vs) {
-		return wrong
+	if ss, vs := decompressTogether(v, openings); len(ss) < len(openings) || !pvss.AllOpenAsReader(ss, vs) {
+		return invalid("openings", "one does not open its V")
 	}
 	return nil
+}
+
+// CountOpened returns how many openings come before the first that [CheckOpenings] refuses. v may go on beyond them.
+func CountOpened(v []byte, openings []Opening) int {
+	return countOpening(decompressTogether(v, openings))
+}
+
+func countOpening(ss []curve.G1, vs []curve.G2) int {
+	if len(ss) == 0 || pvss.AllOpenAsReader(ss, vs) {
+		return len(ss)
+	}
+	good, end := 0, len(ss) // the first wrong one lies between these
+	for end-good > 1 {
+		if half := (good + end) / 2; pvss.AllOpenAsReader(ss[good:half], vs[good:half]) {
+			good = half
+		} else {
+			end = half
+		}
+	}
+	return good
+}
+
+// decompressTogether stops before the first opening or V that is no point of its curve.
+func decompressTogether(v []byte, openings []Opening) ([]curve.G1, []curve.G2) {
+	encoded := make([]byte, 0, len(openings)*curve.G1Size)
+	for i := range openings {
+		encoded = append(encoded, openings[i][:]...)
+	}
+	ss := curve.DecompressMany(encoded)
+	vs := curve.DecompressManyG2(v[:len(ss)*curve.G2Size])
+	return ss[:len(vs)], vs
 }
 
 // CheckRounds is [Chain.CheckRound] for many rounds, whose openings it checks together.
@@ -48,20 +65,17 @@ func (c *Chain) CheckRounds(rounds []*Round) (good int, err error) {
 	return good, err
 }
 
-// countOpened returns how many rounds come before the first whose opening does not open its V.
-// Only a forgery makes it check them one by one.
+// countOpened is [CountOpened] for a reader's program, which links none of our own arithmetic.
 func (c *Chain) countOpened(rounds []*Round) int {
-	var v []byte
-	var openings []Opening
+	var ss []curve.G1
+	var vs []curve.G2
 	for _, r := range rounds {
-		v, openings = append(v, r.Proof.V...), append(openings, r.Proof.Opening)
-	}
-	if checkOpenings(v, openings, pvss.AllOpenAsReader) != nil {
-		for i, r := range rounds {
-			if !c.opens(r.Number, r.Proof.V, r.Proof.Opening) {
-				return i
-			}
+		s, errS := curve.Decompress(r.Proof.Opening[:])
+		v, errV := curve.DecompressG2(r.Proof.V)
+		if errS != nil || errV != nil {
+			break
 		}
+		ss, vs = append(ss, s), append(vs, v)
 	}
-	return len(rounds)
+	return countOpening(ss, vs)
 }

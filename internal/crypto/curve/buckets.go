@@ -105,7 +105,7 @@ func signedDigits(s Scalar, width int) func(yield func(place, digit int) bool) {
 	return func(yield func(place, digit int) bool) {
 		limbs, carry := s.Bits(), 0
 		for place := range fr.Bits/width + 1 {
-			digit := carry + bitsAt(limbs, place*width, width)
+			digit := carry + bitsAt(limbs[:], place*width, width)
 			carry = 0
 			if digit > 1<<(width-1) {
 				digit, carry = digit-1<<width, 1
@@ -115,17 +115,6 @@ func signedDigits(s Scalar, width int) func(yield func(place, digit int) bool) {
 			}
 		}
 	}
-}
-
-func bitsAt(limbs [4]uint64, at, count int) int {
-	var word uint64
-	if i := at / 64; i < len(limbs) {
-		word = limbs[i] >> (at % 64)
-		if i+1 < len(limbs) {
-			word |= limbs[i+1] << (64 - at%64)
-		}
-	}
-	return int(word & (1<<count - 1))
 }
 
 // A Strength is how many bytes of secret randomness a check of many things at once

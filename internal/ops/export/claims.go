@@ -31,7 +31,7 @@ func (j *Job) writeClaims(ctx context.Context, index spec.Index) error {
 		if j.held.claims[number] {
 			return nil
 		}
-		tile, err := j.heldTile(ctx, number)
+		tile, err := loadTile(ctx, j.folder, j.Chain, number)
 		if err != nil {
 			return err
 		}
@@ -124,13 +124,11 @@ func (e *Export) Heights(context.Context) (first, last uint64, err error) {
 // Header checks the tile of a block, and returns that block's first header.
 func (e *Export) Header(ctx context.Context, height uint64) (spec.Header, error) {
 	c, number := e.Chain, tileOfHeight(e.Chain, height)
-	return load(ctx, e.files, spec.TileFile(number), c.MaxTileSize(), func(data []byte) (spec.Header, error) {
-		tile, err := checkTile(c, number, data)
-		if err != nil {
-			return spec.Header{}, err
-		}
-		return tile.Blocks.Epochs[int(height-firstHeight(c, number))*c.EpochsPerBlock].Header, nil
-	})
+	tiles, err := e.checkBatch(ctx, number, 1)
+	if err != nil {
+		return spec.Header{}, err
+	}
+	return tiles[0].Blocks.Epochs[int(height-firstHeight(c, number))*c.EpochsPerBlock].Header, nil
 }
 
 // Claims returns the unchecked records of from one to count blocks.
