@@ -1,5 +1,7 @@
 // Calls into mcl, a library of pairings that is compiled to WebAssembly. The functions are those of its C header,
 // mcl/bn.h. Values are kept here as bytes and copied in for each call, so there is nothing to free.
+// embed.js lists those that can be called, and has started the library already.
+import { inflateSync } from "fflate/browser";
 import { BINARY } from "./mcl-binary.js";
 
 type Exports = Record<string, (...numbers: number[]) => number>;
@@ -7,23 +9,14 @@ type Exports = Record<string, (...numbers: number[]) => number>;
 /** Bytes are passed as a pointer to a copy. */
 type Argument = Uint8Array | number;
 
-// These come from mcl's headers: MCL_BLS12_381, MCLBN_COMPILED_TIME_VAR and MCL_MAP_TO_MODE_HASH_TO_CURVE.
-const [CURVE, LIMBS, RFC_9380] = [5, 46, 5];
-
 function instantiate() {
   if (typeof WebAssembly === "undefined") throw new Error("verifying needs WebAssembly, which is turned off here");
   const text = atob(BINARY);
-  const binary = new Uint8Array(text.length);
-  for (let i = 0; i < text.length; i++) binary[i] = text.charCodeAt(i);
+  const packed = new Uint8Array(text.length);
+  for (let i = 0; i < text.length; i++) packed[i] = text.charCodeAt(i);
   const memory = new WebAssembly.Memory({ initial: 32 });
-  const exports = new WebAssembly.Instance(new WebAssembly.Module(binary), { env: { memory } }).exports as Exports;
-  exports.__wasm_call_ctors();
-  if (exports.mclBn_init(CURVE, LIMBS) !== 0 || exports.mclBn_setMapToMode(RFC_9380) !== 0) {
-    throw new Error("the curve library did not start");
-  }
-  exports.mclBn_setETHserialization(1); // the encoding of SPEC.md
-  exports.mclBn_verifyOrderG1(1);
-  exports.mclBn_verifyOrderG2(1);
+  const module = new WebAssembly.Module(inflateSync(packed));
+  const exports = new WebAssembly.Instance(module, { env: { memory } }).exports as Exports;
   return { exports, memory };
 }
 

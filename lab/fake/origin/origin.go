@@ -19,6 +19,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/web"
 )
 
 // An Origin is a chain of 120 members, and the means to extend it.
@@ -103,7 +104,7 @@ func (o *Origin) Serve(ctx context.Context, dir string, l net.Listener, ready fu
 	c := api.Config{
 		Chain: o.Chain, Store: s, Pool: pool.New(o.Chain, s, nil), Listener: l, CaughtUp: func() bool { return true },
 		OnReader: func() {}, Status: func() []byte { return nil }, Evidence: func(string) []byte { return nil },
-		TakesClaims: func() bool { return true },
+		TakesClaims: func() bool { return true }, Page: api.Page{HTML: web.Page, Policy: web.Policy()},
 	}
 	group.Go(func() error { return api.Serve(ctx, c) })
 	group.Go(func() error {
