@@ -1,5 +1,5 @@
 import { fromHex } from "../bytes.js";
-import { check, hasCode, invalid } from "../errors.js";
+import { check, hasCode, invalid, TallyglassError } from "../errors.js";
 import { type Document, object, parse } from "../json.js";
 import { checkStamp, type Stamp } from "../registry/stamp.js";
 import { atOnce, type Steps } from "../steps.js";
@@ -10,6 +10,7 @@ import { readHeader } from "./header.js";
 import { Lineage } from "./lineage.js";
 import { checkKeys } from "./member.js";
 import { checkOpening, checkRound, expandRound, prepareRound, type Round, roundFields, tryOpenings } from "./round.js";
+import { readSaved, writeSaved } from "./saved.js";
 import { checkSeal, expandSeal, type Seal, sealShape } from "./seal.js";
 import { checkShares, type Shares, sharesShape } from "./shares.js";
 import { readTile, type Tile } from "./tile.js";
@@ -84,6 +85,32 @@ export class Chain {
     const committee = trustedHash(progress.committee, "committee");
     check(lineage.newest.hash === committee, "the handovers do not lead to the committee that was verified");
     return chain;
+  }
+
+  /**
+   * All that this chain has checked, for Chain.load. It stands in for those checks, so keep it where nobody else can write.
+   * It fails after a conflict, and wherever progress does.
+   */
+  save(): string {
+    this.lineage.throwIfConflict();
+    return writeSaved(JSON.stringify(this.info), this.progress.handovers);
+  }
+
+  /**
+   * The chain that was saved, with no curve arithmetic. It is undefined if the text is missing, damaged or of another
+   * chain. An old text does no harm, since a client asks its servers for what has come since.
+   */
+  static load(saved: string | null | undefined, hash: string): Chain | undefined {
+    const [trusted, found] = [trustedHash(hash), readSaved(saved)];
+    if (!found) return undefined;
+    try {
+      const chain = new Chain(found.info, trusted);
+      for (const text of found.handovers) chain.lineage.take(readHandover(text), { checkCertificate: false });
+      return chain;
+    } catch (error) {
+      if (error instanceof TallyglassError) return undefined;
+      throw error;
+    }
   }
 
   /** It fails as unknown while a required committee is lacking, so that you cannot keep an older one in its place. */
