@@ -33,6 +33,8 @@ paths:
     get:
       operationId: info
       summary: The genesis and the chain's hash
+      parameters:
+        - {name: brief, in: query, description: Only what verifies rounds., schema: {type: boolean, enum: [true]}}
       responses:
         "200":
           description: Compare `chain` with the hash that you trust.
@@ -41,7 +43,8 @@ paths:
             Cache-Control: {$ref: "#/components/headers/Cache-Control"}
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Info"}
+              schema:
+                oneOf: [{$ref: "#/components/schemas/Info"}, {$ref: "#/components/schemas/BriefInfo"}]
         <<: &common
           "304": {description: "`If-None-Match` named the document's tag."}
           "400": {$ref: "#/components/responses/Wrong"}
@@ -584,6 +587,15 @@ components:
             period_ms: {type: integer, format: int64}
             rounds_per_epoch: {type: integer}
             members: {type: array, items: {type: object}}
+    BriefInfo:
+      type: object
+      additionalProperties: false
+      required: [chain, settings, certificate_keys, members]
+      properties:
+        chain: {$ref: "#/components/schemas/Hash"}
+        settings: {type: object, description: The genesis without its members.}
+        certificate_keys: {type: array, items: {type: string}}
+        members: {$ref: "#/components/schemas/Hash"}
     Round:
       type: object
       additionalProperties: false

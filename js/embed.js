@@ -24,7 +24,8 @@ const [CURVE, LIMBS, RFC_9380] = [5, 46, 5];
 
 function start(mcl) {
   mcl.__wasm_call_ctors();
-  if (mcl.mclBn_init(CURVE, LIMBS) !== 0 || mcl.mclBn_setMapToMode(RFC_9380) !== 0) throw new Error("mcl did not start");
+  if (mcl.mclBn_init(CURVE, LIMBS) !== 0 || mcl.mclBn_setMapToMode(RFC_9380) !== 0)
+    throw new Error("mcl did not start");
   mcl.mclBn_setETHserialization(1); // the encoding of SPEC.md
   mcl.mclBn_verifyOrderG1(1);
   mcl.mclBn_verifyOrderG2(1);

@@ -1,4 +1,5 @@
-// Builds index.html, the whole page in one file. With --check, fails if the committed one is out of date.
+// Builds index.html, the whole page in one file, and live.html, its live view alone. With --check, fails if a committed
+// one is out of date.
 import { createHash } from "node:crypto";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
@@ -11,30 +12,52 @@ function bundle(entry, define = {}) {
   return buildSync({ entryPoints: [entry], define, ...options }).outputFiles[0].text;
 }
 
-const script = bundle("src/page/main.ts", { WORKER: JSON.stringify(bundle("src/worker/main.ts")) });
-const style = bundle("src/style.css");
 const pinned = (text) => `'sha256-${createHash("sha256").update(text).digest("base64")}'`;
-
-// A saved copy may ask any mirror. Mirrors narrow connect-src to themselves, in web.go.
-// wasm-unsafe-eval lets the pinned script compile its WebAssembly. It does not allow eval.
-const policy =
-  `default-src 'none'; script-src ${pinned(script)} 'wasm-unsafe-eval'; style-src ${pinned(style)}; ` +
-  `worker-src blob:; img-src data:; base-uri 'none'; form-action 'none'; connect-src http: https:`;
-
-const libraries = ["@noble/curves", "@noble/hashes", "fflate", "papaparse", "sax"];
 const licenceIn = (folder) => `${folder}/${readdirSync(folder).find((file) => file.startsWith("LICENSE"))}`;
-const licences = libraries.map((name) => `${name}: ${readFileSync(licenceIn(`../js/node_modules/${name}`), "utf8")}`);
-licences.push(readFileSync("../js/LICENSE-mcl", "utf8"));
-const parts = {
-  "{{policy}}": policy,
-  "<!-- style -->": `<style>${style}</style>`,
-  "<!-- script -->": `<script>${script}</script>\n<!--\n${licences.join("\n")}-->`,
-};
-const page = readFileSync("src/index.html", "utf8").replace(/\{\{policy\}\}|<!-- (style|script) -->/g, (m) => parts[m]);
 
-if (!process.argv.includes("--check")) {
-  writeFileSync("index.html", page);
-} else if (readFileSync("index.html", "utf8") !== page) {
-  console.error("web/index.html does not match its source: run `npm run build` in web/, and commit the result");
-  process.exit(1);
+function build(file, html, { page, worker, sheet, libraries }) {
+  const script = bundle(page, { WORKER: JSON.stringify(bundle(worker)) });
+  const style = bundle(sheet);
+  // A saved copy may ask any mirror. Mirrors narrow connect-src to themselves, in web.go.
+  // wasm-unsafe-eval lets the pinned script compile its WebAssembly. It does not allow eval.
+  const policy =
+    `default-src 'none'; script-src ${pinned(script)} 'wasm-unsafe-eval'; style-src ${pinned(style)}; ` +
+    `worker-src blob:; img-src data:; base-uri 'none'; form-action 'none'; connect-src http: https:`;
+  const licences = libraries.map((name) => `${name}: ${readFileSync(licenceIn(`../js/node_modules/${name}`), "utf8")}`);
+  licences.push(readFileSync("../js/LICENSE-mcl", "utf8"));
+  const parts = {
+    "{{policy}}": policy,
+    "<!-- style -->": `<style>${style}</style>`,
+    "<!-- script -->": `<script>${script}</script>\n<!--\n${licences.join("\n")}-->`,
+  };
+  const built = html.replace(/\{\{policy\}\}|<!-- (style|script) -->/g, (m) => parts[m]);
+
+  if (!process.argv.includes("--check")) {
+    writeFileSync(file, built);
+  } else if (readFileSync(file, "utf8") !== built) {
+    console.error(`web/${file} does not match its source: run \`npm run build\` in web/, and commit the result`);
+    process.exit(1);
+  }
 }
+
+const html = readFileSync("src/index.html", "utf8");
+const libraries = ["@noble/curves", "@noble/hashes", "fflate"];
+build("index.html", html, {
+  page: "src/page/main.ts",
+  worker: "src/worker/main.ts",
+  sheet: "src/style.css",
+  libraries: [...libraries, "papaparse", "sax"],
+});
+
+const live = [
+  /^.*?<body>/s,
+  /<noscript.*?<div id="warnings".*?<\/div>/s,
+  /<section class="card live".*?<\/section>/s,
+  /<!-- script -->.*/s,
+];
+build("live.html", live.map((part) => part.exec(html)[0]).join("\n"), {
+  page: "src/page/alone.ts",
+  worker: "src/worker/live.ts",
+  sheet: "src/alone.css",
+  libraries,
+});

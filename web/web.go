@@ -15,10 +15,20 @@ import (
 //go:embed index.html
 var Page string
 
+// Live is the page's view of the newest round by itself, at half the size.
+//
+//go:embed live.html
+var Live string
+
 // Policy returns the Content-Security-Policy to serve [Page] under: the page's
 // own, narrowed so that it can talk only to its server, and cannot be framed.
-func Policy() string {
-	_, policy, _ := strings.Cut(Page, `content="default-src`)
+func Policy() string { return policyOf(Page) }
+
+// LivePolicy returns the same for [Live].
+func LivePolicy() string { return policyOf(Live) }
+
+func policyOf(page string) string {
+	_, policy, _ := strings.Cut(page, `content="default-src`)
 	policy, _, _ = strings.Cut(policy, "connect-src")
 	return "default-src" + policy + "connect-src 'self'; frame-ancestors 'none'"
 }

@@ -117,8 +117,10 @@ type server struct {
 
 	chainPath     []byte // what a URL that names this chain starts with
 	errOtherChain error
-	info          *httpd.Document
-	page          func() (plain, zipped *httpd.Document)
+	info          compressed
+	briefInfo     compressed
+	page          func() compressed
+	livePage      func() compressed
 	recalls       *httpd.YieldingQueue // a relay's fetches of old records
 	caches
 	opener atomic.Pointer[opener] // see [server.compactOpener]
@@ -137,8 +139,10 @@ func newServer(c Config) *server {
 		broadcaster:   broadcaster,
 		chainPath:     []byte(ChainPath(c.Chain.Hash())),
 		errOtherChain: otherChain(c.Chain.Hash()),
-		info:          httpd.NewDocument(c.Chain.Info(), typeJSON),
-		page:          sync.OnceValues(c.Page.render),
+		info:          compress(c.Chain.Info(), typeJSON),
+		briefInfo:     compress(c.Chain.BriefInfo(), typeJSON),
+		page:          sync.OnceValue(c.Page.render),
+		livePage:      sync.OnceValue(c.Page.live().render),
 		recalls:       httpd.NewYieldingQueue(8*c.Limits.Workers, 1024),
 		caches:        newCaches(c.Limits),
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 	"regexp"
 	"strings"
@@ -13,10 +14,29 @@ import (
 type Page struct {
 	HTML   string
 	Policy string // its Content-Security-Policy
+	Live   *Page  // a smaller one that is enough for /live, if there is one
 }
 
-func (p Page) render() (plain, zipped *httpd.Document) {
-	return httpd.NewCompressed([]byte(p.HTML), "text/html; charset=utf-8")
+func (p Page) live() *Page { return cmp.Or(p.Live, &p) }
+
+func (p Page) render() compressed { return compress([]byte(p.HTML), "text/html; charset=utf-8") }
+
+// compressed is a large document that never changes, in both of its encodings.
+type compressed struct{ plain, zipped *httpd.Document }
+
+func compress(body []byte, mediaType string) (c compressed) {
+	c.plain, c.zipped = httpd.NewCompressed(body, mediaType)
+	return c
+}
+
+// chargedTo returns the encoding that a request accepts, and charges it for that.
+func (c compressed) chargedTo(req *request) *httpd.Document {
+	doc := c.plain
+	if quality(string(req.conn.Header("Accept-Encoding")), "gzip") > 0 {
+		doc = c.zipped
+	}
+	req.conn.Charge(len(doc.Body))
+	return doc
 }
 
 // livePath is the only one that another site may put in a frame.
@@ -33,17 +53,12 @@ func (s *server) getPage(req *request) error {
 		return nil
 	}
 	req.conn.Detach()
-	page, zipped := s.page()
-	if quality(string(req.conn.Header("Accept-Encoding")), "gzip") > 0 {
-		page = zipped
-	}
-	req.conn.Charge(len(page.Body))
-	policy := s.Page.Policy
+	page, policy := s.page, s.Page.Policy
 	if req.route.path == livePath {
-		policy = strings.TrimSuffix(policy, "; frame-ancestors 'none'")
+		page, policy = s.livePage, strings.TrimSuffix(s.Page.live().Policy, "; frame-ancestors 'none'")
 	}
 	safety := "X-Content-Type-Options: nosniff\r\nContent-Security-Policy: " + policy + "\r\n"
-	req.conn.Send(page, req.caching(false)+safety)
+	req.conn.Send(page().chargedTo(req), req.caching(false)+safety)
 	return nil
 }
 

@@ -27,3 +27,27 @@ func TestThePageIsCompressedForThoseWhoAcceptThat(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLiveViewHasAPageOfItsOwn(t *testing.T) {
+	s := start(t, func(c *api.Config) {
+		c.Page = api.Page{HTML: "whole", Policy: "one", Live: &api.Page{HTML: "live", Policy: "two; frame-ancestors 'none'"}}
+	})
+	for path, want := range map[string][2]string{"/": {"whole", "one"}, "/d/live": {"whole", "one"}, "/live": {"live", "two"}} {
+		a := get(s.URL + path)
+		if got := [2]string{string(a.Body), a.Header.Get("Content-Security-Policy")}; got != want {
+			t.Errorf("%s: got %q, want %q", path, got, want)
+		}
+	}
+}
+
+func TestTheGenesisIsCompressedForThoseWhoAcceptThat(t *testing.T) {
+	s := start(t)
+	for path, want := range map[string][]byte{"/v1/info": network.Info(), "/v1/info?brief=true": network.BriefInfo()} {
+		expect(t, path, get(s.URL+path, "Accept-Encoding", "identity"), 200, want)
+		zipped := get(s.URL+path, "Accept-Encoding", "gzip")
+		got := chaintest.Must(io.ReadAll(chaintest.Must(gzip.NewReader(bytes.NewReader(zipped.Body)))))
+		if !bytes.Equal(got, want) || zipped.Header.Get("Vary") != "Accept-Encoding" {
+			t.Errorf("%s: got %s, with %v", path, got, zipped.Header)
+		}
+	}
+}

@@ -35,6 +35,7 @@ const (
 	countParameter
 	atParameter
 	changesParameter
+	briefParameter
 	claimParameter
 	roleParameter
 	heldParameter
@@ -45,7 +46,8 @@ const (
 )
 
 var parameterNames = map[string]parameters{
-	"wait": waitParameter, "from": fromParameter, "count": countParameter, "at": atParameter, "changes": changesParameter,
+	"brief": briefParameter,
+	"wait":  waitParameter, "from": fromParameter, "count": countParameter, "at": atParameter, "changes": changesParameter,
 	"claim": claimParameter, "role": roleParameter, "held": heldParameter, "heights": heightsParameter,
 	"rank": rankParameter, "binary": binaryParameter,
 }
@@ -70,6 +72,8 @@ func parseQuery(text []byte, allowed parameters) (q query, err error) {
 			q.count, err = parseNumber("count", value, 1, maxNumber)
 		case atParameter:
 			q.at, err = parseTime(value)
+		case briefParameter:
+			err = wantTrue("brief", value)
 		case changesParameter:
 			q.changes, err = true, wantTrue("changes", value)
 		case heldParameter:

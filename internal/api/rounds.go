@@ -23,8 +23,11 @@ func OnTime(c *spec.Chain, head uint64, now time.Time) bool {
 }
 
 func (s *server) getInfo(req *request) error {
-	req.conn.Charge(len(s.info.Body))
-	req.conn.Send(s.info, req.caching(true))
+	info := s.info
+	if req.query.given&briefParameter != 0 {
+		info = s.briefInfo
+	}
+	req.conn.Send(info.chargedTo(req), req.caching(true))
 	return nil
 }
 

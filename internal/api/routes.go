@@ -69,7 +69,7 @@ var routes = []route{
 	newRoute("/v1/lineage", lineageParameters, costBulk, revalidate, (*server).getLineage),
 	newRoute(drawsPath+"/{id}", waitParameter, costDraw, revalidate, offPeak((*server).getDraw)),
 	newRoute(drawsPath, claimParameter, costDraw, noStore, offPeak((*server).postClaim)),
-	newRoute("/v1/info", 0, costNone, immutable, (*server).getInfo),
+	newRoute("/v1/info", briefParameter, costNone, immutable, (*server).getInfo),
 	newRoute("/v1/status", 0, costNone, noStore, (*server).getStatus),
 	newRoute("/v1/evidence/{name}", 0, costNone, noStore, (*server).getEvidence),
 	newRoute(healthPath, 0, costNone, noStore, (*server).getHealth),

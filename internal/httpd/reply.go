@@ -2,6 +2,7 @@ package httpd
 
 import (
 	"bytes"
+	"compress/gzip"
 	"fmt"
 	"hash/crc32"
 	"net/http"
@@ -9,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
 // Lines of header that tell caches what they may do with an answer.
@@ -41,7 +40,11 @@ func NewDocument(body []byte, mediaType string) *Document {
 // NewCompressed returns a body as it is and in gzip, each with a tag of its own. The caller picks by Accept-Encoding.
 func NewCompressed(body []byte, mediaType string) (plain, zipped *Document) {
 	plain = NewDocument(body, mediaType)
-	zipped = NewDocument(fasthttp.AppendGzipBytesLevel(nil, body, fasthttp.CompressBestCompression), mediaType)
+	var packed bytes.Buffer // which takes every write
+	w, _ := gzip.NewWriterLevel(&packed, gzip.BestCompression)
+	w.Write(body)
+	w.Close()
+	zipped = NewDocument(packed.Bytes(), mediaType)
 	zipped.content += "Content-Encoding: gzip\r\n"
 	plain.tag, zipped.tag = tagLines(plain.etag, "Accept-Encoding"), tagLines(zipped.etag, "Accept-Encoding")
 	return plain, zipped

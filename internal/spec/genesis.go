@@ -198,16 +198,19 @@ func newChain(g Genesis, readKeys func([]Member) ([]pvss.Key, []curve.G2, error)
 
 // hashes returns the first committee's hash and the chain's. It checks nothing.
 func (g Genesis) hashes() (committee, chain Hash) {
-	members := curve.Hash("members", encodeList(g.Members, encodeMember))
 	var keys [][]byte
 	for _, m := range g.Members {
 		keys = append(keys, m.CertificateKey)
 	}
-	committee = hashCommittee(Hash{}, 0, keys, members)
+	committee = hashCommittee(Hash{}, 0, keys, g.membersHash())
 	chain = curve.Hash("chain", committee[:], u64(uint64(g.StartMS)), u64(uint64(g.PeriodMS)),
 		u64(uint64(g.RoundsPerEpoch)), u64(uint64(g.EpochsPerBlock)), u64(uint64(g.LookaheadMS)),
 		u64(uint64(g.TimeoutMS)), u64(g.BlocksPerTerm), []byte(g.Form))
 	return committee, chain
+}
+
+func (g Genesis) membersHash() Hash {
+	return curve.Hash("members", encodeList(g.Members, encodeMember))
 }
 
 type info struct {
@@ -273,3 +276,17 @@ func decodeInfo(data []byte) (doc info, err error) {
 
 // Info returns the genesis file.
 func (c *Chain) Info() []byte { return render(info{c.hash, c.Genesis}) }
+
+// BriefInfo returns as much of the genesis as leads to the chain's hash and verifies rounds.
+func (c *Chain) BriefInfo() []byte {
+	doc := struct {
+		Chain    Hash   `json:"chain"`
+		Settings Params `json:"settings"`
+		Keys     []Hex  `json:"certificate_keys"`
+		Members  Hash   `json:"members"`
+	}{Chain: c.hash, Settings: c.Genesis.Params, Members: c.Genesis.membersHash()}
+	for _, m := range c.Genesis.Members {
+		doc.Keys = append(doc.Keys, m.CertificateKey)
+	}
+	return render(doc)
+}

@@ -61,7 +61,14 @@ export function network(...servers) {
   };
   const [urls, options] = [inThisOrder(servers.map((_, i) => `http://s${i}`)), { fetch, now: () => clock.now }];
   const client = (known, more) => new Client(knowing(known), urls, { ...options, ...more });
-  return { client, connect: (more) => Client.connect(hash, urls, { ...options, ...more }), asked, clock };
+  return {
+    client,
+    connect: (more) => Client.connect(hash, urls, { ...options, ...more }),
+    asked,
+    clock,
+    urls,
+    options,
+  };
 }
 
 /** What a server gives that holds the first block with other certificates. */

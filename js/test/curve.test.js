@@ -103,3 +103,21 @@ test("the identity pairs to 1, and nothing else does", () => {
   assert.ok(!curve.pairs(p, curve.loop(p, zero2)));
   assert.ok(!curve.pairs(zero1, curve.loop(p, q)));
 });
+
+// The library picks its routines by the sizes of numbers and of sums, and the build leaves out those that it never picks.
+test("scalars of every length, and sums of every order of size, give the right point", () => {
+  for (const { Point, decode } of groups) {
+    const base = decode(Point.BASE.toBytes(), "the base");
+    const times = (scalar) => hex(Point.BASE.multiplyUnsafe(scalar % Fr.ORDER).toBytes());
+    const scalars = Array.from({ length: 256 }, (_, i) => (number(i) % 2n ** BigInt(i)) + 2n ** BigInt(i));
+    const products = scalars.map((scalar) => base.multiply(scalar));
+    const total = scalars.reduce((a, b) => a + b);
+    assert.equal(hex(curve.sum(products).encode()), times(total));
+    for (const count of [1, 2, 3, 4, 8, 16, 17, 32, 33, 64, 127, 128, 256]) {
+      const weights = scalars.slice(-count).reverse();
+      const expected = weights.reduce((sum, weight, i) => sum + weight * scalars[i], 0n);
+      assert.equal(hex(curve.combine(products.slice(0, count), weights).encode()), times(expected));
+    }
+    assert.ok(base.multiply(0n).isIdentity() && curve.combine([base, base], [1n, Fr.ORDER - 1n]).isIdentity());
+  }
+});

@@ -23,7 +23,7 @@ export const launchFirefox = (prefs) =>
   firefox.launch({
     channel: "moz-firefox",
     executablePath: installed("firefox-esr", "FIREFOX"),
-    firefoxUserPrefs: { "ui.prefersReducedMotion": 1, ...prefs },
+    firefoxUserPrefs: prefs,
   });
 
 /** The hash of "body {}", which Playwright tries to add to a page in Firefox for each picture. */
@@ -46,11 +46,9 @@ export function confirmLists() {
 }
 
 /**
- * Opens a page, without the moving bar, which takes much of a core to paint in software.
- * The test fails if it throws, breaks its policy, or asks any other server for anything. */
+ * Opens a page. The test fails if it throws, breaks its policy, or asks any other server for anything. */
 export async function open(t, browser, url, { allowed = url, script, hadId = true, confirms = true, ...options } = {}) {
-  const motion = browser.browserType().name() === "chromium" && { reducedMotion: "reduce" };
-  const context = await browser.newContext({ locale: "en-GB", timezoneId: "Asia/Tokyo", ...motion, ...options });
+  const context = await browser.newContext({ locale: "en-GB", timezoneId: "Asia/Tokyo", ...options });
   const page = await context.newPage();
   if (hadId) await page.addInitScript(sayIdWasInTime);
   if (confirms) await context.addInitScript(confirmLists);

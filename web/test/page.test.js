@@ -85,7 +85,7 @@ describe("the page", { timeout: 600_000 }, () => {
   });
 
   test("shows live rounds with a countdown, and can be paused", async (t) => {
-    const page = await open(t, browser, url, { reducedMotion: "no-preference" });
+    const page = await open(t, browser, url);
     await sees(page, "#state", "Verified in your browser");
     await sees(page, "#countdown", /Next round in \d\.\d s/);
     await sees(page, "#recent li:nth-child(2)", /./);
@@ -134,7 +134,7 @@ describe("the page", { timeout: 600_000 }, () => {
     });
     await once(site.listen(0, "127.0.0.1"), "listening");
     t.after(() => site.close().closeAllConnections());
-    const page = await browser.newPage({ reducedMotion: "reduce" });
+    const page = await browser.newPage();
     t.after(() => page.close());
     await page.goto(`http://localhost:${site.address().port}/`);
     const frames = addresses.map((_, i) => page.locator("iframe").nth(i).contentFrame());
@@ -413,7 +413,7 @@ describe("the page", { timeout: 600_000 }, () => {
     await find(page, "#trusted", net.chain);
     await sees(page, "#state", "Verified in your browser");
     const rigged = JSON.parse(vectors.receipts[0].receipt);
-    liar.tamper = (path, body) => (path === "/v1/info" ? JSON.stringify(rigged.info) : body);
+    liar.tamper = (path, body) => (path.startsWith("/v1/info") ? JSON.stringify(rigged.info) : body);
     await page.reload();
     await sees(page, "#warnings", "serves another beacon");
     await give(page, file("receipt.json", JSON.stringify(rigged)));
@@ -422,6 +422,35 @@ describe("the page", { timeout: 600_000 }, () => {
     liar.tamper = (_, body) => body.replace('"period_ms":2000', '"period_ms":2001');
     await page.reload();
     await sees(page, "#warnings", "does not have the hash that it claims");
+  });
+
+  test("shows rounds from the brief genesis, and the live view never asks for the whole", async (t) => {
+    const proxy = await startLiar(t, url);
+    const asked = () => proxy.heard.map(({ url }) => url).filter((path) => path.includes("/v1/info"));
+    const live = await open(t, browser, `${proxy.url}/live`);
+    await sees(live, "#recent li:nth-child(3)", /./);
+    assert.deepEqual(asked(), ["/v1/info?brief=true"]);
+    assert.ok((await (await fetch(`${url}/live`)).text()) === readFileSync(new URL("live.html", saved), "utf8"));
+
+    proxy.tamper = (path, body) => (path === "/v1/info" ? undefined : body);
+    const page = await open(t, browser, proxy.url);
+    await sees(page, "#state", "Verified in your browser");
+    assert.equal(await page.locator(".sitting li").count(), 0);
+    proxy.tamper = (_, body) => body;
+    await sees(page, ".sitting li:nth-child(7)", /./);
+  });
+
+  test("refuses a chain with a false proof of a key, on every visit", async (t) => {
+    const cases = JSON.parse(readFileSync(new URL("../../docs/vectors/genesis.json", import.meta.url)));
+    const { input } = cases.find(({ reason = "" }) => /proof is false|possession/.test(reason));
+    const liar = await startLiar(t, url);
+    liar.tamper = (path, body) => (path.startsWith("/v1/info") ? input : body);
+    const page = await open(t, browser, liar.url);
+    for (let visit = 0; visit < 2; visit++) {
+      await sees(page, "#warnings", /sent a false answer.*proof is false/);
+      assert.equal(await page.textContent("#chain"), "");
+      await page.reload();
+    }
   });
 
   test("warns, with the time left, while rounds still come but agreement has stopped", async (t) => {

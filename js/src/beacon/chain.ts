@@ -43,74 +43,19 @@ export interface Progress {
   readonly handovers: readonly string[];
 }
 
-/**
- * A verified genesis with the handovers that it has been given, and the verifier of everything else on its chain. It
- * uses no network and no clock. Each verify method returns the document, parsed and frozen, or throws a TallyglassError.
- */
-export class Chain {
+/** All of a Chain that a watcher needs. It stands apart so that a bundler can leave out the rest, and Ed25519 with it. */
+export class BaseChain {
   /** @internal */
   readonly lineage: Lineage;
   readonly #params: Params;
   /** The genesis file. */
   readonly info: Info;
 
-  private constructor(info: Document, hash: string) {
-    const trusted = trustedHash(hash);
-    this.info = infoShape(parse(info), "info");
-    this.#params = new Params(this.info, trusted);
-    this.lineage = new Lineage(this.#params);
-  }
-
-  /** Checks a genesis file, or the body of /v1/info, against the hash that you trust. It takes seconds at 120 members. */
-  static verify(info: Document, hash: string): Chain;
-  /** @internal The same, but all that follows the check of the hash is left to run, which may pause between steps. */
-  static verify<T>(info: Document, hash: string, run: (steps: Steps<void>, chain: Chain) => T): T;
-  static verify(info: Document, hash: string, run?: (steps: Steps<void>, chain: Chain) => unknown) {
-    const chain = new Chain(info, hash);
-    const steps = checkKeys(chain.#params.founders, new Uint8Array(32));
-    if (run) return run(steps, chain);
-    atOnce(steps);
-    return chain;
-  }
-
-  /**
-   * The same by hashing alone, for a hash that has passed Chain.verify before, and the progress of that chain. The
-   * hashes still bind every key; only the proofs of the keys, and the handovers' certificates, are not checked again.
-   */
-  static restore(info: Document, verifiedHash: string, progress?: Progress): Chain {
-    const chain = new Chain(info, verifiedHash);
-    if (!progress) return chain;
-    const { lineage } = chain;
-    for (const text of progress.handovers) lineage.take(readHandover(text), { checkCertificate: false });
-    const committee = trustedHash(progress.committee, "committee");
-    check(lineage.newest.hash === committee, "the handovers do not lead to the committee that was verified");
-    return chain;
-  }
-
-  /**
-   * All that this chain has checked, for Chain.load. It stands in for those checks, so keep it where nobody else can write.
-   * It fails after a conflict, and wherever progress does.
-   */
-  save(): string {
-    this.lineage.throwIfConflict();
-    return writeSaved(JSON.stringify(this.info), this.progress.handovers);
-  }
-
-  /**
-   * The chain that was saved, with no curve arithmetic. It is undefined if the text is missing, damaged or of another
-   * chain. An old text does no harm, since a client asks its servers for what has come since.
-   */
-  static load(saved: string | null | undefined, hash: string): Chain | undefined {
-    const [trusted, found] = [trustedHash(hash), readSaved(saved)];
-    if (!found) return undefined;
-    try {
-      const chain = new Chain(found.info, trusted);
-      for (const text of found.handovers) chain.lineage.take(readHandover(text), { checkCertificate: false });
-      return chain;
-    } catch (error) {
-      if (error instanceof TallyglassError) return undefined;
-      throw error;
-    }
+  /** @internal */
+  constructor(params: Params) {
+    this.info = params.info;
+    this.#params = params;
+    this.lineage = new Lineage(params);
   }
 
   /** It fails as unknown while a required committee is lacking, so that you cannot keep an older one in its place. */
@@ -231,19 +176,6 @@ export class Chain {
     return Object.freeze({ number, rounds: Object.freeze(rounds), seals });
   }
 
-  verifyTranscript(document: Document): Transcript {
-    const transcript = transcriptShape(this.#params)(parse(document), "transcript");
-    checkTranscript(this.lineage, transcript);
-    return transcript;
-  }
-
-  /** Repeats the members' check of every share of an epoch. The header is proof.header of a verified round. */
-  verifyShares(document: Document, header: string): Shares {
-    const shares = sharesShape(parse(document), "shares");
-    checkShares(this.lineage, readHeader(fromHex(header)), shares);
-    return shares;
-  }
-
   /** Checks a stamp against the draw ID that your user gave, and says what it proves. */
   verifyStamp(id: string, bytes: Uint8Array): Stamp {
     return checkStamp(this.lineage, id, bytes);
@@ -261,3 +193,82 @@ export class Chain {
     return seal;
   }
 }
+
+/**
+ * A verified genesis with the handovers that it has been given, and the verifier of everything else on its chain. It
+ * uses no network and no clock. Each verify method returns the document, parsed and frozen, or throws a TallyglassError.
+ */
+export class Chain extends BaseChain {
+  private constructor(info: Document, hash: string) {
+    const trusted = trustedHash(hash);
+    super(new Params(infoShape(parse(info), "info"), trusted));
+  }
+
+  /** Checks a genesis file, or the body of /v1/info, against the hash that you trust. It takes seconds at 120 members. */
+  static verify(info: Document, hash: string): Chain;
+  /** @internal The same, but all that follows the check of the hash is left to run, which may pause between steps. */
+  static verify<T>(info: Document, hash: string, run: (steps: Steps<void>, chain: Chain) => T): T;
+  static verify(info: Document, hash: string, run?: (steps: Steps<void>, chain: Chain) => unknown) {
+    const chain = new Chain(info, hash);
+    const steps = checkFounders(chain.lineage.params);
+    if (run) return run(steps, chain);
+    atOnce(steps);
+    return chain;
+  }
+
+  /**
+   * The same by hashing alone, for a hash that has passed Chain.verify before, and the progress of that chain. The
+   * hashes still bind every key; only the proofs of the keys, and the handovers' certificates, are not checked again.
+   */
+  static restore(info: Document, verifiedHash: string, progress?: Progress): Chain {
+    const chain = new Chain(info, verifiedHash);
+    if (!progress) return chain;
+    const { lineage } = chain;
+    for (const text of progress.handovers) lineage.take(readHandover(text), { checkCertificate: false });
+    const committee = trustedHash(progress.committee, "committee");
+    check(lineage.newest.hash === committee, "the handovers do not lead to the committee that was verified");
+    return chain;
+  }
+
+  /**
+   * All that this chain has checked, for Chain.load. It stands in for those checks, so keep it where nobody else can write.
+   * It fails after a conflict, and wherever progress does.
+   */
+  save(): string {
+    this.lineage.throwIfConflict();
+    return writeSaved(JSON.stringify(this.info), this.progress.handovers);
+  }
+
+  /**
+   * The chain that was saved, with no curve arithmetic. It is undefined if the text is missing, damaged or of another
+   * chain. An old text does no harm, since a client asks its servers for what has come since.
+   */
+  static load(saved: string | null | undefined, hash: string): Chain | undefined {
+    const [trusted, found] = [trustedHash(hash), readSaved(saved)];
+    if (!found) return undefined;
+    try {
+      const chain = new Chain(found.info, trusted);
+      for (const text of found.handovers) chain.lineage.take(readHandover(text), { checkCertificate: false });
+      return chain;
+    } catch (error) {
+      if (error instanceof TallyglassError) return undefined;
+      throw error;
+    }
+  }
+
+  verifyTranscript(document: Document): Transcript {
+    const transcript = transcriptShape(this.lineage.params)(parse(document), "transcript");
+    checkTranscript(this.lineage, transcript);
+    return transcript;
+  }
+
+  /** Repeats the members' check of every share of an epoch. The header is proof.header of a verified round. */
+  verifyShares(document: Document, header: string): Shares {
+    const shares = sharesShape(parse(document), "shares");
+    checkShares(this.lineage, readHeader(fromHex(header)), shares);
+    return shares;
+  }
+}
+
+/** @internal The proofs of a genesis's keys, which are nearly all the cost of checking it. */
+export const checkFounders = ({ founders }: Params) => checkKeys(founders, new Uint8Array(32));

@@ -6,6 +6,7 @@ import { sha512 } from "@noble/hashes/sha2.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { chunks, concat, equal, fromHex, hash, utf8 } from "../bytes.js";
 import { check, invalid } from "../errors.js";
+import type { Steps } from "../steps.js";
 import { call, query } from "./mcl.js";
 
 export type Group = "G1" | "G2";
@@ -13,7 +14,9 @@ export type G1 = Point<"G1">;
 export type G2 = Point<"G2">;
 export type EdKey = typeof ed25519.Point.BASE;
 
-export const Fr = Field(0x73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001n);
+const ORDER = 0x73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001n;
+// This mark, and that of edBase, let a bundler leave the library's arithmetic out of a watcher.
+export const Fr = /* @__PURE__ */ Field(ORDER);
 
 /** The bytes of an encoded point, and of each kind of value in mcl's memory. */
 const ENCODED = { G1: 48, G2: 96 };
@@ -132,6 +135,15 @@ const linesOfG2 = lazily(
   () => call("mclBn_precomputeG2", 8 * query("mclBn_getUint64NumToPrecompute"), g2().raw).output,
 );
 
+/** Starts the library and makes what every round needs, for a caller that is waiting for the network anyway. */
+export function* warmUp(): Steps<void> {
+  g2();
+  yield;
+  linesOfG2();
+  yield;
+  h();
+}
+
 /** Whether e(left, g2) is the product of the pairings on the right. */
 export function pairs(left: G1, ...right: Loop[]): boolean {
   let product = one().loop;
@@ -180,7 +192,7 @@ export function edKey(bytes: Uint8Array, what: string): EdKey {
 }
 
 /** A copy of the base point. The library's own has so large a table that filling it would freeze a page. */
-const edBase = lazily(() => ed25519.Point.fromAffine(ed25519.Point.BASE.toAffine()).precompute(4));
+const edBase = /* @__PURE__ */ lazily(() => ed25519.Point.fromAffine(ed25519.Point.BASE.toAffine()).precompute(4));
 
 /** Ed25519 without the cofactor. The library's own verify multiplies by it, and so accepts more. */
 export function edVerify(key: EdKey, message: Uint8Array, signature: Uint8Array): boolean {

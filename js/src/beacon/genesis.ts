@@ -1,7 +1,7 @@
 // SPEC.md, section 3.
 import { fromHex, hash, toHex, u16, u64, utf8 } from "../bytes.js";
 import { check, TallyglassError } from "../errors.js";
-import { array, hex, int, object, quote, string } from "../json.js";
+import { array, type Document, hex, int, object, parse, quote, string } from "../json.js";
 import { checkNames, encodeSeat, keysOf, type Member, memberShape, type Seat } from "./member.js";
 
 export interface Genesis {
@@ -22,20 +22,46 @@ export interface Info {
   readonly genesis: Genesis;
 }
 
+/** The body of /v1/info?brief=true. In place of the members it has their certificate keys, and the hash of their seats. */
+interface BriefInfo {
+  readonly chain: string;
+  readonly settings: Omit<Genesis, "members">;
+  readonly certificate_keys: readonly string[];
+  readonly members: string;
+}
+
+const settings = {
+  genesis_unix_ms: int,
+  period_ms: int,
+  rounds_per_epoch: int,
+  cap: int,
+  lookahead_ms: int,
+  timeout_ms: int,
+  blocks_per_term: int,
+  form: string,
+};
+
 export const infoShape = object<Info>({
   chain: hex(32),
-  genesis: object<Genesis>({
-    genesis_unix_ms: int,
-    period_ms: int,
-    rounds_per_epoch: int,
-    cap: int,
-    lookahead_ms: int,
-    timeout_ms: int,
-    blocks_per_term: int,
-    form: string,
-    members: array(memberShape),
-  }),
+  genesis: object<Genesis>({ ...settings, members: array(memberShape) }),
 });
+
+const briefShape = object<BriefInfo>({
+  chain: hex(32),
+  settings: object(settings),
+  certificate_keys: array(hex(96)),
+  members: hex(32),
+});
+
+export const BRIEF_PATH = "/v1/info?brief=true";
+
+/** Holds a genesis to a hash, whether it is brief or not. A server of static files gives the whole for either. */
+export function paramsOfEither(document: Document, trusted: string): Params {
+  const value = parse(document);
+  if (!(value instanceof Map && value.has("settings"))) return new Params(infoShape(value, "info"), trusted);
+  const brief = briefShape(value, "info");
+  return new Params({ chain: brief.chain, genesis: { ...brief.settings, members: [] } }, trusted, brief);
+}
 
 /** The last millisecond of the year 9999. */
 export const END = 253402300799999;
@@ -52,8 +78,7 @@ export function trustedHash(text: string, what = "chain"): string {
 export const faultsOf = (n: number) => Math.floor((n - 1) / 3);
 
 /** Steps 1 to 3, which every later committee must pass too. */
-export function checkSettings(g: Genesis): void {
-  const n = g.members.length;
+export function checkSettings(g: Genesis, n = g.members.length): void {
   const most = n - 2 * faultsOf(n);
   check(n >= 4 && n <= 1024, "a committee has 4 to 1024 members");
   check(g.rounds_per_epoch >= 1 && g.rounds_per_epoch <= most, `rounds_per_epoch must be 1 to ${most}`);
@@ -76,24 +101,34 @@ export class Params {
   readonly B: number;
   readonly depth: number;
   readonly chain: Uint8Array;
-  /** The first committee's members, and its hash. */
+  /** The first committee's members, their certificate keys, and its hash. A brief genesis gives no members. */
   readonly founders: readonly Seat[];
+  readonly certificateKeys: readonly Uint8Array[];
   readonly firstCommittee: string;
 
   /** Makes the cheap checks, the hash among them, so that a forged genesis costs no curve arithmetic. */
-  constructor(info: Info, trusted: string) {
+  constructor(
+    readonly info: Info,
+    trusted: string,
+    brief?: BriefInfo,
+  ) {
     const g = (this.genesis = info.genesis);
     this.B = g.rounds_per_epoch;
     this.depth = 32 - Math.clz32(this.B - 1);
     this.founders = g.members.map((member) => ({ ...member, term: 0, level: 0 }));
 
-    checkSettings(g);
+    checkSettings(g, brief?.certificate_keys.length);
     checkNames(g.members);
-    const keys = g.members.flatMap(keysOf);
+    const keys = brief?.certificate_keys ?? g.members.flatMap(keysOf);
     check(new Set(keys).size === keys.length, "a key is used twice");
 
-    const certificateKeys = g.members.map((member) => fromHex(member.certificate_key));
-    const members = hash("members", u16(g.members.length), ...this.founders.map(encodeSeat));
+    const certificateKeys = (brief?.certificate_keys ?? g.members.map((m) => m.certificate_key)).map((key) =>
+      fromHex(key),
+    );
+    this.certificateKeys = certificateKeys;
+    const members = brief
+      ? fromHex(brief.members)
+      : hash("members", u16(g.members.length), ...this.founders.map(encodeSeat));
     this.firstCommittee = committeeHash(new Uint8Array(32), 0, certificateKeys, members);
     const times = [g.genesis_unix_ms, g.period_ms, g.rounds_per_epoch, g.cap, g.lookahead_ms, g.timeout_ms];
     this.chain = hash("chain", fromHex(this.firstCommittee), ...[...times, g.blocks_per_term].map(u64), utf8(g.form));

@@ -1,5 +1,5 @@
 // SPEC.md, sections 4 and 11: the committees that a verifier knows, and which of them may certify an epoch.
-import { equal, fromHex } from "../bytes.js";
+import { equal } from "../bytes.js";
 import { check, invalid, TallyglassError, unknown } from "../errors.js";
 import { applyChanges, type Roster } from "./changes.js";
 import { CertificateKey, Committee } from "./committee.js";
@@ -19,9 +19,9 @@ export class Lineage {
   #required?: string;
 
   constructor(readonly params: Params) {
-    const keys = params.founders.map((seat) => new CertificateKey(fromHex(seat.certificate_key)));
+    const keys = params.certificateKeys.map((key) => new CertificateKey(key));
     this.committees = [new Committee(params, 0, 0, params.firstCommittee, keys)];
-    this.rosters = [{ ...params.genesis, members: params.founders }];
+    this.rosters = params.founders.length > 0 ? [{ ...params.genesis, members: params.founders }] : [];
   }
 
   /** One that knows what this one does, and whose later lessons this one does not learn. */

@@ -1,4 +1,4 @@
-import { Chain, type Committee, lookaheadOf } from "../beacon/chain.js";
+import { BaseChain, Chain, type Committee, lookaheadOf } from "../beacon/chain.js";
 import { trustedHash } from "../beacon/genesis.js";
 import type { Round } from "../beacon/round.js";
 import type { Seal } from "../beacon/seal.js";
@@ -10,7 +10,7 @@ import { hex, parse } from "../json.js";
 import { CLAIM_SIZE, readClaim } from "../registry/claim.js";
 import { parseId } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
-import { inSlices } from "../steps.js";
+import { inSlices, type Steps } from "../steps.js";
 import { Handovers } from "./handovers.js";
 import { PATIENCE } from "./hearing.js";
 import { Hearings, range } from "./hearings.js";
@@ -82,22 +82,8 @@ const POLL = 3000;
 /** In a halt, a wait for a round that the streams are far from asks half as often each time, down to this. */
 const RAREST_POLL = 30_000;
 
-/**
- * Reads one chain from servers that it does not trust. Every answer is verified before you see it, and
- * there is no way to turn that off. Each round is also held to its block's seal, so every client gets the same
- * bytes for it, and not only the same value.
- *
- * While any caller waits for a round, the client keeps an event stream from every server, and takes each round from the
- * one that gives it soonest. Other requests go to one server. If that one fails, lies or takes a quarter of a second,
- * others are asked too, and all of them after 2 s. The first verified answer wins. A client needs no closing.
- *
- * It follows the chain when the members or their keys change. Retired keys could forge a history, so a client that starts,
- * or has stopped waiting for rounds, holds a hearing before it answers. It asks every server for the handovers and for the
- * block's proof, and waits up to 0.75 s for them. Unless over half of them or the pinned one confirm the answer, it waits up
- * to 2.5 s, and then goes on. Draws never go on, and nor does a client with the option `confirmations`. If servers prove
- * two histories, every call fails with the code conflict from then on.
- */
-export class Client {
+/** All of a Client but `connect`, which stands apart so that a bundler can leave the proofs of keys out of a watcher. */
+export class BaseClient {
   readonly chain: Chain;
   readonly #servers: Servers;
   readonly #handovers: Handovers;
@@ -119,7 +105,7 @@ export class Client {
   /** @internal Goes on with the servers that gave the genesis, and so with their connections. */
   constructor(chain: Chain, urls: Servers, options: ClientOptions);
   constructor(chain: Chain, urls: readonly string[] | Servers, options: ClientOptions = {}) {
-    if (!(chain instanceof Chain)) throw new TypeError("with only the chain's hash, use Client.connect");
+    if (!(chain instanceof BaseChain)) throw new TypeError("with only the chain's hash, use Client.connect");
     this.chain = chain;
     this.#servers = urls instanceof Servers ? urls : new Servers(chain.hash, urls, options);
     if (options.committee !== undefined) chain.lineage.require(trustedHash(options.committee, "committee"));
@@ -134,21 +120,13 @@ export class Client {
     this.#tiles = new Tiles(chain, this.#seals, (query, signal) => this.#ask(query, signal));
   }
 
-  /** Fetches and checks the genesis of the chain with this hash. The hash is all the trust there is. */
-  static async connect(hash: string, urls: readonly string[], options: ClientOptions & CallOptions = {}) {
-    const trusted = trustedHash(hash);
-    const servers = new Servers(trusted, urls, options);
-    // The hash binds every byte, so no other server could do better once it matches. The keys are checked afterwards.
-    const verify = (body: Uint8Array) => Chain.verify(body, trusted, (steps, chain) => ({ steps, chain }));
-    const query = { what: "the genesis", path: "/v1/info", limit: MAX_DOCUMENT, verify, hurried: true };
-    const { steps, chain } = await servers.ask({ ...query, isGenesis: true }, options.signal);
-    const client = new Client(chain, servers, options);
-    client.#hearings.expect();
-    await inSlices(steps, options.signal);
-    await client.#hearings.heard();
-    if (chain.lineage.lacksRequired) await client.#reachRequired(options.signal);
-    options.signal?.throwIfAborted();
-    return client;
+  /** @internal Holds the first hearing while the rest of the genesis is checked. */
+  async begin(steps: Steps<void>, signal?: AbortSignal): Promise<void> {
+    this.#hearings.expect();
+    await inSlices(steps, signal);
+    await this.#hearings.heard();
+    if (this.chain.lineage.lacksRequired) await this.#reachRequired(signal);
+    signal?.throwIfAborted();
   }
 
   due(round: number): Date {
@@ -669,6 +647,40 @@ export class Client {
     this.#streams.noteExists(round.round);
     return round;
   }
+}
+
+/**
+ * Reads one chain from servers that it does not trust. Every answer is verified before you see it, and
+ * there is no way to turn that off. Each round is also held to its block's seal, so every client gets the same
+ * bytes for it, and not only the same value.
+ *
+ * While any caller waits for a round, the client keeps an event stream from every server, and takes each round from the
+ * one that gives it soonest. Other requests go to one server. If that one fails, lies or takes a quarter of a second,
+ * others are asked too, and all of them after 2 s. The first verified answer wins. A client needs no closing.
+ *
+ * It follows the chain when the members or their keys change. Retired keys could forge a history, so a client that starts,
+ * or has stopped waiting for rounds, holds a hearing before it answers. It asks every server for the handovers and for the
+ * block's proof, and waits up to 0.75 s for them. Unless over half of them or the pinned one confirm the answer, it waits up
+ * to 2.5 s, and then goes on. Draws never go on, and nor does a client with the option `confirmations`. If servers prove
+ * two histories, every call fails with the code conflict from then on.
+ */
+export class Client extends BaseClient {
+  /** Fetches and checks the genesis of the chain with this hash. The hash is all the trust there is. */
+  static async connect(hash: string, urls: readonly string[], options: ClientOptions & CallOptions = {}) {
+    const trusted = trustedHash(hash);
+    const servers = new Servers(trusted, urls, options);
+    // The hash binds every byte, so no other server could do better once it matches. The keys are checked afterwards.
+    const verify = (body: Uint8Array) => Chain.verify(body, trusted, (steps, chain) => ({ steps, chain }));
+    const { steps, chain } = await servers.ask(genesisQuery("/v1/info", verify), options.signal);
+    const client = new Client(chain, servers, options);
+    await client.begin(steps, options.signal);
+    return client;
+  }
+}
+
+/** @internal */
+export function genesisQuery<T>(path: string, verify: (body: Uint8Array) => T): Query<T> {
+  return { what: "the genesis", path, limit: MAX_DOCUMENT, verify, hurried: true, isGenesis: true };
 }
 
 function falseIfServers(error: unknown): false {

@@ -104,7 +104,8 @@ func (o *Origin) Serve(ctx context.Context, dir string, l net.Listener, ready fu
 	c := api.Config{
 		Chain: o.Chain, Store: s, Pool: pool.New(o.Chain, s, nil), Listener: l, CaughtUp: func() bool { return true },
 		OnReader: func() {}, Status: func() []byte { return nil }, Evidence: func(string) []byte { return nil },
-		TakesClaims: func() bool { return true }, Page: api.Page{HTML: web.Page, Policy: web.Policy()},
+		TakesClaims: func() bool { return true },
+		Page:        api.Page{HTML: web.Page, Policy: web.Policy(), Live: &api.Page{HTML: web.Live, Policy: web.LivePolicy()}},
 	}
 	group.Go(func() error { return api.Serve(ctx, c) })
 	group.Go(func() error {

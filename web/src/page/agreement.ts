@@ -9,11 +9,11 @@ const ASK_IN_TROUBLE_EVERY = 5_000;
 export let stall: { stopped: boolean; endsAt: number } | undefined;
 
 async function ask(): Promise<void> {
-  const { url, info } = beacon;
-  if (!info || document.hidden) return;
+  const { url, schedule } = beacon;
+  if (!schedule || document.hidden) return;
   const response = await fetch(`${url}/v1/status`, { signal: AbortSignal.timeout(ASK_IN_TROUBLE_EVERY) });
   const { chain, agreement } = await response.json();
-  if (chain !== beacon.info?.chain) return;
+  if (chain !== beacon.schedule?.chain) return;
   const { state, rounds_stop_in_ms: left } = agreement;
   if ((state !== "stopped" && state !== "overdue") || !Number.isSafeInteger(left)) {
     stall = undefined;

@@ -2,15 +2,16 @@
 import { lookaheadOf } from "../../../js/src/beacon/chain.js";
 import type { Committee, Info, Progress, Round } from "../../../js/src/index.js";
 import { earliestAfter, WINDOW } from "../../../js/src/registry/id.js";
-import type { BeaconNews, Earlier, Failure, Known, Remembered } from "../worker/rounds.js";
-import { closingOf } from "./address.js";
+import type { BeaconNews, Earlier, Failure, Known, Remembered, Schedule } from "../worker/rounds.js";
+import { closingOf, isAtDraw } from "./address.js";
 import { Verifier } from "./verifier.js";
 
 export interface Beacon {
   /** The mirror, and the hash that the reader gave. Either may be empty. */
   url: string;
   trusted: string;
-  /** These are verified. The newest round comes first. */
+  /** These are verified. The schedule is known before any other, and the newest round comes first. */
+  schedule?: Schedule;
   info?: Info;
   progress?: Progress;
   committees: Committee[];
@@ -41,7 +42,7 @@ const listeners = {
 export const on = (event: keyof typeof listeners, listener: () => void) => listeners[event].push(listener);
 const announce = (event: keyof typeof listeners) => listeners[event].forEach((listener) => listener());
 
-export const dueAt = ({ genesis }: Info, round: number) => genesis.genesis_unix_ms + round * genesis.period_ms;
+export const dueAt = ({ genesis }: Schedule, round: number) => genesis.genesis_unix_ms + round * genesis.period_ms;
 
 /**
  * How long a block lasts, and about when a plan with some closing time can be registered. A block is made one lookahead
@@ -59,7 +60,7 @@ export const earliestDraw = (info: Info, id: string, wait = 0) =>
   dueAt(info, earliestAfter(info, closingOf(id)) + wait);
 
 /** The clock, unless the beacon has shown that it is slow. */
-export const now = () => Math.max(Date.now(), beacon.info && beacon.rounds[0] ? Date.parse(beacon.rounds[0].due) : 0);
+export const now = () => Math.max(Date.now(), beacon.rounds[0] ? Date.parse(beacon.rounds[0].due) : 0);
 
 /** The committee of the newest round shown. A later one may be known already. */
 export const sitting = () =>
@@ -103,29 +104,39 @@ export function known(): Known {
   return { info: info!, progress, committee: remembered(info!.chain).newest };
 }
 
-/** Whether there is a mirror that has neither given its lineage yet, nor failed. */
-export const isComparing = () => !!beacon.url && !beacon.progress && !beacon.trouble && !beacon.conflict;
+/** Whether there is a mirror that has neither given its genesis and lineage yet, nor failed. */
+export const isComparing = () =>
+  !!beacon.url && !(beacon.info && beacon.progress) && !beacon.trouble && !beacon.conflict;
 
 function hear(news: BeaconNews): void {
-  if ("info" in news) {
-    const { chain } = news.info;
-    Object.assign(beacon, { info: news.info, trouble: undefined, conflict: remembered(chain).conflict });
+  if ("schedule" in news) {
+    const { chain } = news.schedule;
+    Object.assign(beacon, news, { trouble: undefined, conflict: remembered(chain).conflict });
     if (beacon.conflict) follower?.stop();
-    learn(chain, {}); // before the line below can part an older page's committee from its chain
-    remember("verified", chain);
+    learn(chain, {}); // before "verified" can change, and part an older page's committee from its chain
+    announce("chain");
+  } else if ("info" in news) {
+    beacon.info = news.info;
+    announce("chain");
+  } else if ("proved" in news) {
+    remember("verified", news.proved);
+  } else if ("disproved" in news) {
+    follower?.stop();
+    const { url, trusted } = beacon;
+    beacon = { url, trusted, committees: [], rounds: [], trouble: news.disproved, lie: news.disproved };
     announce("chain");
   } else if ("progress" in news) {
     const grown = news.committees.length > Math.max(1, beacon.committees.length);
     Object.assign(beacon, news);
     // Another tab may have learned more, or another lineage, and this one must not undo that.
-    const { newest } = remembered(beacon.info!.chain);
+    const { newest } = remembered(beacon.schedule!.chain);
     const all = news.committees.map(({ hash, firstRound }) => ({ hash, firstRound }));
     if (!newest || all.some(({ hash }) => hash === newest))
-      learn(beacon.info!.chain, { newest: news.progress.committee, all });
+      learn(beacon.schedule!.chain, { newest: news.progress.committee, all });
     if (grown) announce("handover");
     announce("committees");
   } else if ("failure" in news && news.failure.code === "conflict") {
-    learn(beacon.info!.chain, { conflict: news.failure });
+    learn(beacon.schedule!.chain, { conflict: news.failure });
     return stopFor(news.failure);
   } else if ("round" in news) {
     beacon.rounds = [news.round, ...beacon.rounds].sort((a, b) => b.round - a.round).slice(0, KEPT_ROUNDS);
@@ -142,7 +153,7 @@ let follower: Verifier | undefined;
 
 // A conflict that another tab has found stops this one too, whose own mirror may never show it.
 addEventListener("storage", () => {
-  const { conflict } = remembered(beacon.info?.chain ?? beacon.trusted);
+  const { conflict } = remembered(beacon.schedule?.chain ?? beacon.trusted);
   if (conflict && !beacon.conflict) stopFor(conflict);
 });
 
@@ -153,7 +164,7 @@ function stopFor(conflict: Failure): void {
   announce("news");
 }
 
-export function connect(url: string, trusted: string): void {
+export function connect(url: string, trusted: string, { roundsAlone = false } = {}): void {
   follower?.stop();
   beacon = { url: url.replace(/\/+$/, ""), trusted, committees: [], rounds: [] };
   beacon.conflict = remembered(trusted).conflict;
@@ -161,7 +172,10 @@ export function connect(url: string, trusted: string): void {
   announce("news");
   if (!url) return;
   follower = new Verifier((news) => hear(news as BeaconNews));
-  follower
-    .run("follow", beacon.url, trusted, { chain: recall("verified"), lineages: lineages() })
-    .catch(({ message }) => hear({ failure: { code: "unavailable", message } }));
+  const args = [beacon.url, trusted, { chain: recall("verified"), lineages: lineages() }] as const;
+  // A draw's address shows no live rounds, and a saved copy may be newer than its mirror.
+  const job = roundsAlone
+    ? follower.run("followRounds", ...args)
+    : follower.run("follow", ...args, !isAtDraw() && !fromDisk);
+  job.catch(({ message }) => hear({ failure: { code: "unavailable", message } }));
 }

@@ -45,7 +45,7 @@ const MOST_PROOFS = 100_000;
 const BOXES = ["published", "other-id"];
 const KEEPS_TRYING = " This page keeps trying. You can also look the ID up at another mirror.";
 
-const trustedChain = () => beacon.info?.chain ?? beacon.trusted;
+const trustedChain = () => beacon.schedule?.chain ?? beacon.trusted;
 const needsMirror = () => notice("warn", "Looking up an ID needs a mirror", "Choose one at the foot of this page.");
 
 function say(status: Child, ...body: Child[]): void {
@@ -243,14 +243,14 @@ async function examineId({ id, fragment }: Address): Promise<void> {
 }
 
 async function examineFiles(): Promise<void> {
-  const { info, trusted } = beacon;
+  const { info } = beacon;
   awaitsMirror = isComparing();
   if (awaitsMirror) return;
   verifier = new Verifier();
   report = await verifier.run(
     "examine",
     files,
-    info ? known() : trusted,
+    info ? known() : trustedChain(),
     remembered(trustedChain()),
     info && beacon.url,
   );

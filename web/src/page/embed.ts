@@ -23,5 +23,5 @@ export function startEmbedded(): void {
   byId("live-title").replaceWith(Object.assign(title, { id: "live-title" }));
   byId("recent").before(byId("warnings"));
   fill(document.body, el("main", card));
-  connect(ownMirror(), recall("trusted"));
+  connect(ownMirror(), recall("trusted"), { roundsAlone: true });
 }

@@ -13,14 +13,14 @@ type Warning = [Tone, title: string, detail: string];
 
 /** How overdue the next round is by the time that has passed since the last came. No wrong clock changes that. */
 const silence = () =>
-  beacon.arrival ? performance.now() - beacon.arrival.at - beacon.info!.genesis.period_ms : -Infinity;
+  beacon.arrival ? performance.now() - beacon.arrival.at - beacon.schedule!.genesis.period_ms : -Infinity;
 
-const overdue = () => Math.max(Date.now() - dueAt(beacon.info!, (beacon.rounds[0]?.round ?? 0) + 1), silence());
+const overdue = () => Math.max(Date.now() - dueAt(beacon.schedule!, (beacon.rounds[0]?.round ?? 0) + 1), silence());
 
 function condition(): { tone: Tone; label: string; warning?: Warning } {
-  const { url, info, rounds, trouble, lie, conflict } = beacon;
+  const { url, schedule, rounds, trouble, lie, conflict } = beacon;
   const next = (rounds[0]?.round ?? 0) + 1;
-  const late = info && overdue() > TOLERANCE;
+  const late = schedule && overdue() > TOLERANCE;
   const cutOff = trouble?.status === 503;
   if (!url) return { tone: "busy", label: "No mirror chosen" };
   if (conflict) {
@@ -46,11 +46,11 @@ function condition(): { tone: Tone; label: string; warning?: Warning } {
       "Your clock may be fast. If it is right, the beacon or this mirror is behind. Each round is verified.";
     return { tone: "warn", label: "Late", warning: ["warn", "Rounds are coming, but late by your clock", detail] };
   }
-  if (trouble?.code === "unavailable" && (!info || (late && !cutOff))) {
+  if (trouble?.code === "unavailable" && (!schedule || (late && !cutOff))) {
     const detail = "Your connection may be down, or the mirror may be down or behind. This page keeps trying.";
     return { tone: "warn", label: "No answer", warning: ["warn", "This mirror is not giving new rounds", detail] };
   }
-  if (!info || (next === 1 && !trouble && late)) return { tone: "busy", label: "Checking the members" };
+  if (!schedule || (next === 1 && !trouble && late)) return { tone: "busy", label: "Connecting" };
   if (stall && !late) {
     const title = stall.stopped
       ? "The members have stopped agreeing on new rounds"
@@ -70,7 +70,7 @@ function condition(): { tone: Tone; label: string; warning?: Warning } {
     return { tone: "warn", label: "Late", warning: ["warn", title, detail] };
   }
   if (next === 1) return { tone: "busy", label: "Not started" };
-  if (Date.parse(rounds[0].due) - Date.now() > info.genesis.period_ms + TOLERANCE) {
+  if (Date.parse(rounds[0].due) - Date.now() > schedule.genesis.period_ms + TOLERANCE) {
     const detail = "A round came before your clock says that it is due, so a draw’s countdown may be wrong.";
     return { tone: "warn", label: "Verified", warning: ["warn", "Your clock seems to be slow", detail] };
   }
@@ -80,25 +80,33 @@ function condition(): { tone: Tone; label: string; warning?: Warning } {
 let shownWarning = "";
 let paused = false;
 
+/** Each change of the screen costs about as much as verifying a round. At over a second, a round on time comes first. */
+const TICK = 1050;
+let timer = 0;
+
+function say(id: string, text: string): void {
+  if (byId(id).textContent !== text) byId(id).textContent = text;
+}
+
 function tick(): void {
+  clearTimeout(timer);
+  timer = setTimeout(tick, TICK);
   const { tone, label, warning } = condition();
   byId("state").className = `pill ${tone}`;
-  if (byId("state").textContent !== label) byId("state").textContent = label;
+  say("state", label);
   if (shownWarning !== String(warning)) fill(byId("warnings"), warning && notice(...warning));
   shownWarning = String(warning);
 
-  const { info, rounds } = beacon;
-  let [text, share] = [paused ? "Paused" : "", 0];
-  if (info && !paused && (rounds[0] || Date.now() < dueAt(info, 1))) {
+  const { schedule, rounds } = beacon;
+  let text = paused ? "Paused" : "";
+  if (schedule && !paused && (rounds[0] || Date.now() < dueAt(schedule, 1))) {
     const left = -overdue();
-    share = 1 - left / info.genesis.period_ms;
-    if (left > 0) text = `${rounds[0] ? "Next" : "First"} round in ${duration(left)}`;
+    if (left > 0) text = `${rounds[0] ? "Next" : "First"} round in ${duration(1000 * Math.ceil(left / 1000))}`;
     else text = left > -TOLERANCE ? "Next round is due now" : `Next round is ${duration(-left)} late`;
     const lasts = stall ? stall.endsAt - Date.now() : 0;
     if (lasts > 0 && left > -TOLERANCE) text = `Rounds stop in ${duration(lasts)}`;
   }
-  byId("countdown").textContent = text;
-  byId("sand").style.width = `${100 * Math.min(1, Math.max(0, share))}%`;
+  say("countdown", text);
 }
 
 function drawBits(randomness: string): void {
@@ -130,10 +138,10 @@ function showRounds(): void {
 export function startLive(): void {
   on("news", showRounds);
   on("news", tick);
-  setInterval(tick, matchMedia("(prefers-reduced-motion)").matches ? 1000 : 100);
   byId("pause").onclick = () => {
     paused = !paused;
     byId("pause").textContent = paused ? "Resume" : "Pause";
     showRounds();
+    tick();
   };
 }

@@ -32,7 +32,7 @@ function entry(committee: Committee, now: Committee): HTMLElement {
   const round = Object.assign(el("a", `round ${number(firstRound)}`), { href: `#round=${firstRound}` });
   return el(
     "li",
-    el("strong", moment(dueAt(beacon.info!, firstRound))),
+    el("strong", moment(dueAt(beacon.schedule!, firstRound))),
     el("p.small", coming ? "Agreed, and takes effect at " : "From ", round, `, with ${counted(size, "member")}`),
     changes ? whatChanged(changes) : el("p.small", "The mirror has not said yet who changed."),
   );

@@ -227,7 +227,7 @@ async function showAll(): Promise<void> {
   fill(byId("my-draws"), !read && cannotRead());
   byId("mine").hidden = !!read;
   const draws = [...new Map([...kept, ...unkept]).values()];
-  const chain = beacon.info?.chain ?? (beacon.trusted || recall("verified"));
+  const chain = beacon.schedule?.chain ?? (beacon.trusted || recall("verified"));
   const ours = draws.filter(({ plan }) => JSON.parse(plan).chain === chain);
   ours.sort((a, b) => a.made - b.made).forEach(show);
 }

@@ -54,7 +54,7 @@ function askTheTime(url: string, keyFile: string): Promise<number> {
     );
   });
   giveUp = () => verifier.stop();
-  const shown = beacon.rounds[0] ? dueAt(beacon.info!, beacon.rounds[0].round) : 0;
+  const shown = beacon.rounds[0] ? dueAt(beacon.schedule!, beacon.rounds[0].round) : 0;
   return verifier.run("provenNow", url, known(), keyFile, shown).finally(() => {
     giveUp = undefined;
     verifier.stop();

@@ -4,8 +4,8 @@ import { beacon, connect, fromDisk, on, recall, remember, sitting } from "./beac
 import { byId, fill, groups } from "./dom.js";
 
 function show(): void {
-  const { trusted, info } = beacon;
-  const hash = trusted || info?.chain;
+  const { trusted, schedule } = beacon;
+  const hash = trusted || schedule?.chain;
   fill(byId("chain"), ...(hash ? groups(hash) : []));
   byId("chain-source").textContent = trusted
     ? "Everything here is checked against the hash that you gave:"
@@ -17,7 +17,7 @@ function show(): void {
 function pitch(): void {
   const committee = sitting();
   if (!committee) return;
-  const { period_ms } = beacon.info!.genesis;
+  const { period_ms } = beacon.schedule!.genesis;
   const faults = committee.size - committee.quorum;
   const text =
     `Every ${period_ms === 1000 ? "second" : `${period_ms / 1000} seconds`}, ${committee.size} operators make one ` +

@@ -6,12 +6,14 @@ import { allProofs, followDraw, listToSave, proofOfEntry, proofsToSave } from ".
 import { examine } from "./offline.js";
 import { announce, planDraw, planSeries, readAnnounced, readKey, register } from "./organise.js";
 import { wholeResult } from "./report.js";
-import { follow, lookUp, page } from "./rounds.js";
+import { follow, followRounds, lookUp } from "./rounds.js";
 import { search } from "./search.js";
+import { serve } from "./serve.js";
 import { followTicket } from "./ticket.js";
 
 const jobs = {
   follow,
+  followRounds,
   lookUp,
   examine,
   search,
@@ -34,11 +36,4 @@ const jobs = {
 };
 export type Jobs = typeof jobs;
 
-onmessage = async ({ data: { job, args, hidden }, ports: [reply] }) => {
-  if (!job) return void (page.hidden = hidden);
-  try {
-    reply.postMessage({ value: await (jobs[job as keyof Jobs] as (...args: unknown[]) => unknown)(...args) });
-  } catch (error) {
-    reply.postMessage({ error: error instanceof Error ? error.message : String(error) });
-  }
-};
+serve(jobs);

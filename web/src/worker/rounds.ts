@@ -1,7 +1,12 @@
+import { checkFounders } from "../../../js/src/beacon/chain.js";
+import { BRIEF_PATH, trustedHash } from "../../../js/src/beacon/genesis.js";
+import { BaseClient } from "../../../js/src/client/client.js";
 import { download, sleep } from "../../../js/src/client/http.js";
 import { hasCode } from "../../../js/src/errors.js";
 import { Chain, Client, StaleError, TallyglassError } from "../../../js/src/index.js";
 import type { ClientOptions, Committee, ErrorCode, Info, Progress, Round, Transcript } from "../../../js/src/index.js";
+import { inSlices } from "../../../js/src/steps.js";
+import { readChain, startLibrary } from "../../../js/src/watch.js";
 import type { Report } from "./report.js";
 import type { Wait } from "./organise.js";
 
@@ -11,9 +16,21 @@ export interface Failure {
   status?: number;
 }
 
+/** A genesis without its members. */
+export interface Schedule {
+  chain: string;
+  genesis: Omit<Info["genesis"], "members">;
+}
+
 /** What follow tells the page. */
 export type BeaconNews =
-  { info: Info } | { progress: Progress; committees: Committee[] } | { round: Round } | { failure: Failure };
+  | { schedule: Schedule }
+  | { info: Info }
+  | { proved: string }
+  | { disproved: Failure }
+  | { progress: Progress; committees: Committee[] }
+  | { round: Round }
+  | { failure: Failure };
 
 /** What any job tells the page before it ends. */
 export type News = BeaconNews | { report: Report } | { wait: Wait } | { clockIsOffBy: number };
@@ -77,18 +94,29 @@ export interface Earlier {
   lineages: Record<string, Remembered | undefined>;
 }
 
-async function fetchChain(url: string, trusted: string, verifiedBefore: string): Promise<Chain> {
+/** Asks for a genesis until one passes. */
+async function fetchGenesis<T>(address: string, verify: (body: Uint8Array) => T): Promise<T> {
   for (let pause = 1000; ; pause = Math.min(2 * pause, 15_000)) {
     try {
-      const body = await download(fetch, { url: `${url}/v1/info`, signal: new AbortController().signal }, 2 << 20);
-      const claimed = /"chain"\s*:\s*"([0-9a-f]{64})"/.exec(new TextDecoder().decode(body))?.[1];
-      const hash = trusted || (claimed ?? "00".repeat(32));
-      return hash === verifiedBefore ? Chain.restore(body, hash) : Chain.verify(body, hash);
+      return verify(await download(fetch, { url: address, signal: new AbortController().signal }, 2 << 20));
     } catch (error) {
       tell({ failure: mirrorsFailure(error) });
     }
     await sleep(pause);
   }
+}
+
+/** With no trusted hash, it takes the mirror's word for which chain that is. */
+async function connect(url: string, path: string, trusted: string, earlier: Earlier): Promise<Client> {
+  const asked = fetchGenesis(url + path, (body) => {
+    const claimed = /"chain"\s*:\s*"([0-9a-f]{64})"/.exec(new TextDecoder().decode(body))?.[1];
+    return readChain(body, trustedHash(trusted || (claimed ?? "00".repeat(32))));
+  });
+  startLibrary();
+  const chain = await asked;
+  const { members: _, ...genesis } = chain.info.genesis;
+  tell({ schedule: { chain: chain.hash, genesis } });
+  return new BaseClient(chain, [url], { ...waiting, committee: earlier.lineages[chain.hash]?.newest });
 }
 
 /**
@@ -132,7 +160,7 @@ function committeeTeller(client: Client): () => void {
     const state = `${named} of ${committees.length}`;
     if (state !== told) tell({ progress, committees });
     told = state;
-    if (named === committees.length || asking || Date.now() - askedAt < ASK_FOR_CHANGES_EVERY) return;
+    if (named === 0 || named === committees.length || asking || Date.now() - askedAt < ASK_FOR_CHANGES_EVERY) return;
     asking = true;
     client
       .lookahead()
@@ -144,22 +172,44 @@ function committeeTeller(client: Client): () => void {
   };
 }
 
-/** Follows a mirror for good. With no trusted hash, it takes the mirror's word for which chain that is. */
-export async function follow(url: string, trusted: string, earlier: Earlier): Promise<void> {
-  const chain = await fetchChain(url, trusted, earlier.chain);
-  tell({ info: chain.info });
-  const client = new Client(chain, [url], {
-    ...waiting,
-    committee: earlier.lineages[chain.hash]?.newest,
-  });
-  await watch(client).catch((error) => tell({ failure: mirrorsFailure(error) })); // only a conflict ends it
+/** Only a conflict ends a watch. */
+const tellEnd = (error: unknown) => tell({ failure: mirrorsFailure(error) });
+
+/** Follows a mirror's rounds for good. */
+export async function followRounds(url: string, trusted: string, earlier: Earlier): Promise<void> {
+  const client = await connect(url, BRIEF_PATH, trusted, earlier);
+  await watch(client, committeeTeller(client)).catch(tellEnd);
 }
 
-async function watch(client: Client): Promise<never> {
-  const { chain } = client;
+/** For how long the whole genesis leaves the connection to the first round. */
+const HEAD_START = 2000;
+
+/** The same, and tells the whole genesis too. That is eight times the size of a brief one, so a round may go first. */
+export async function follow(url: string, trusted: string, earlier: Earlier, roundFirst: boolean): Promise<void> {
+  const client = await connect(url, roundFirst ? BRIEF_PATH : "/v1/info", trusted, earlier);
+  const { hash, lineage } = client.chain;
   const tellCommittees = committeeTeller(client);
+  const shown = new Promise<void>((resolve) => watch(client, () => resolve(tellCommittees())).catch(tellEnd));
+  let { params } = lineage;
+  if (params.founders.length === 0) {
+    await Promise.race([shown, sleep(HEAD_START)]);
+    const whole = await fetchGenesis(`${url}/v1/info`, (body) => Chain.restore(body, hash).lineage);
+    ({ params, rosters: lineage.rosters } = whole);
+    void shown.then(tellCommittees);
+  }
+  tell({ info: params.info });
+  if (hash === earlier.chain) return;
+  // The hash binds the keys, and members run no chain whose proofs are false. So nothing needs to wait for this.
+  await inSlices(checkFounders(params)).then(
+    () => tell({ proved: hash }),
+    (error) => tell({ disproved: mirrorsFailure(error) }),
+  );
+}
+
+async function watch(client: Client, beforeRound: () => void): Promise<never> {
+  const { chain } = client;
   const show = (round: Round) => {
-    tellCommittees();
+    beforeRound();
     tell({ round });
     return round.round;
   };

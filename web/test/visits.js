@@ -1,0 +1,210 @@
+// npm run bench:visits: what a visit costs in Chromium at 120 members, against `tallylab origin`. It needs Linux.
+// TALLYLAB names that program, which is built otherwise. SUBJECTS picks some of those below, VISITS says how often each
+// is visited, ROUNDS over how many the CPU is counted, and TRACE=1 prints when each request began and ended.
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:http";
+import { connect, createServer as createRelay } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { gzipSync } from "node:zlib";
+import { buildSync } from "esbuild";
+import { launch } from "./browser.js";
+
+const { SUBJECTS = "watch,live,page,connect", VISITS = 5, ROUNDS = 30, TRACE } = process.env;
+const root = fileURLToPath(new URL("../..", import.meta.url));
+
+/** Two are the mirror's own pages. The others are a studio's page on another host, which only shows each round's number. */
+const subjects = {
+  page: { path: "/" },
+  live: { path: "/live" },
+  watch: { imports: `import { connect } from "./js/src/watch.ts";` },
+  connect: { imports: `import { Client } from "./js/src/index.ts"; const { connect } = Client;` },
+};
+
+/** The phone is the one of Chromium's own tools. Like those, it leaves out handshakes. */
+const devices = {
+  desktop: { slowdown: 1, roundTrip: 0, bytesPerMs: Infinity },
+  phone: { slowdown: 4, roundTrip: 150, bytesPerMs: 200 },
+};
+const link = { ...devices.desktop, freeAt: 0, bytes: 0 };
+
+async function listen(server) {
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  return server.address().port;
+}
+
+/** Puts a port behind the link. Chromium's own throttling would miss the page's worker. */
+async function behindLink(port) {
+  const relay = createRelay({ noDelay: true }, (browser) => {
+    const server = connect({ port, host: "127.0.0.1", noDelay: true });
+    let sent = Promise.resolve();
+    const inTurn = (act) => (sent = sent.then(act));
+    browser.on("close", () => server.destroy()).pipe(server);
+    server.on("data", (data) => {
+      const arrives = performance.now() + link.roundTrip;
+      link.bytes += data.length;
+      // Connections take turns, a few packets at a time.
+      for (let at = 0; at < data.length; at += 4000) {
+        inTurn(async () => {
+          const piece = data.subarray(at, at + 4000);
+          if (link.roundTrip > 0) {
+            if (arrives > performance.now()) await sleep(arrives - performance.now());
+            link.freeAt = Math.max(link.freeAt, arrives) + piece.length / link.bytesPerMs;
+            await sleep(Math.max(0, link.freeAt - performance.now()));
+          }
+          browser.write(piece);
+        });
+      }
+    });
+    server.on("close", () => inTurn(() => browser.end()));
+    for (const socket of [browser, server]) socket.on("error", () => socket.destroy());
+  });
+  return `http://127.0.0.1:${await listen(relay)}`;
+}
+
+async function startOrigin(dir) {
+  const program = process.env.TALLYLAB ?? join(dir, "tallylab");
+  if (!process.env.TALLYLAB) execFileSync("go", ["build", "-o", program, "./cmd/tallylab"], { cwd: root });
+  const [probe, genesis] = [createServer(), join(dir, "genesis.json")];
+  const port = await listen(probe);
+  probe.close();
+  const flags = ["--history=100", `--http=127.0.0.1:${port}`, `--genesis=${genesis}`];
+  const origin = spawn(program, ["origin", ...flags], { stdio: "inherit" });
+  process.on("exit", () => origin.kill());
+  while (!existsSync(genesis)) await sleep(100);
+  return { chain: JSON.parse(readFileSync(genesis)).chain, url: await behindLink(port) };
+}
+
+/** Serves a studio's page, and returns its address and its size in gzip. */
+async function startStudio(imports, { chain, url }) {
+  const contents = `${imports}
+    const client = await connect("${chain}", ["${url}"]);
+    const show = ({ round }) => (document.getElementById("number").textContent = round);
+    const first = show(await client.latest());
+    for await (const round of client.watch({ from: first + 1 })) show(round);`;
+  const options = { stdin: { contents, resolveDir: root }, bundle: true, minify: true, format: "esm", write: false };
+  const body = gzipSync(
+    `<!doctype html><p id="number"></p><script type="module">${buildSync(options).outputFiles[0].text}</script>`,
+  );
+  const server = createServer((request, response) => {
+    if (request.url !== "/") return response.writeHead(204).end();
+    if (request.headers["if-none-match"]) return response.writeHead(304).end();
+    response.writeHead(200, { "Content-Type": "text/html", "Content-Encoding": "gzip", ETag: '"1"' }).end(body);
+  });
+  return { address: await behindLink(await listen(server)), size: body.length };
+}
+
+/** Runs in the page. A value counts once it is in the document. */
+function noteFirstValue() {
+  const observer = new MutationObserver(() => {
+    if (!/\d/.test(document.getElementById("number")?.textContent ?? "")) return;
+    console.info("first value", performance.now());
+    observer.disconnect();
+  });
+  observer.observe(document, { childList: true, subtree: true });
+}
+
+const processesOf = async (browser) =>
+  (await (await browser.newBrowserCDPSession()).send("SystemInfo.getProcessInfo")).processInfo;
+
+/** Milliseconds of CPU, for each kind of process and for the renderers' workers. */
+function cpuOf(processes) {
+  const used = {};
+  for (const { id, type } of processes.filter(({ id }) => existsSync(`/proc/${id}`))) {
+    for (const task of readdirSync(`/proc/${id}/task`)) {
+      const read = (file) => readFileSync(`/proc/${id}/task/${task}/${file}`, "utf8");
+      const kind =
+        type !== "renderer" ? "rest of the browser" : read("comm").startsWith("Dedicated") ? "worker" : "page";
+      used[kind] = (used[kind] ?? 0) + parseInt(read("schedstat")) / 1e6;
+    }
+  }
+  return used;
+}
+
+/** Lets the renderers run for only a share of the time, until a promise settles. Chromium's own way would miss workers. */
+async function slowed(processes, slowdown, promise) {
+  const signal = (name) =>
+    processes
+      .filter(({ id, type }) => type === "renderer" && existsSync(`/proc/${id}`))
+      .forEach(({ id }) => process.kill(id, name));
+  let settled = slowdown === 1;
+  const result = promise.finally(() => (settled = true));
+  for (let owed = 0; !settled;) {
+    const began = performance.now();
+    await sleep(3);
+    const ran = performance.now() - began;
+    signal("SIGSTOP");
+    owed += ran * (slowdown - 1);
+    await sleep(Math.max(0, owed));
+    owed -= performance.now() - began - ran;
+    signal("SIGCONT");
+  }
+  return result;
+}
+
+/** A new browser's first visit and its reload, and then the CPU of some rounds. */
+async function visit(address, device, rounds) {
+  const browser = await launch();
+  const page = await browser.newPage();
+  await page.addInitScript(noteFirstValue);
+  // The renderer that will be slowed must exist, and a browser that has just started is busy.
+  await page.goto(`${new URL(address).origin}/healthz`).catch(() => {});
+  await sleep(1500);
+  const processes = await processesOf(browser);
+  let began;
+  const trace = (mark) => (request) =>
+    console.log(`${(performance.now() - began).toFixed(0).padStart(8)} ${mark} ${request.url().replace(/.*\/v1/, "")}`);
+  if (TRACE) page.on("request", trace(">")).on("requestfinished", trace("<"));
+  const time = async (go) => {
+    Object.assign(link, device, { bytes: 0 });
+    const told = page.waitForEvent("console", {
+      predicate: (said) => said.text().startsWith("first value"),
+      timeout: 60_000,
+    });
+    began = performance.now();
+    const [said] = await slowed(processes, device.slowdown, Promise.all([told, go()]));
+    const result = { ms: Number(said.text().split(" ").at(-1)), bytes: link.bytes };
+    if (TRACE) console.log(`${result.ms.toFixed(0).padStart(8)} first value`);
+    Object.assign(link, devices.desktop);
+    return result;
+  };
+  const first = await time(() => page.goto(address, { waitUntil: "commit" }));
+  await sleep(4000); // the whole page checks the proofs of the keys after its first value
+  const reload = await time(() => page.reload({ waitUntil: "commit" }));
+  const cpu = {};
+  if (rounds > 0) {
+    await sleep(10_000);
+    const before = cpuOf(processes);
+    await sleep(2000 * rounds);
+    for (const [kind, used] of Object.entries(cpuOf(processes))) cpu[kind] = (used - before[kind]) / rounds;
+  }
+  await browser.close();
+  return { first, reload, cpu };
+}
+
+function summary(loads) {
+  const times = loads.map(({ ms }) => Math.round(ms)).sort((a, b) => a - b);
+  return `${times[times.length >> 1]} ms (${times[0]} to ${times.at(-1)}), ${Math.round(loads[0].bytes / 1000)} KB`;
+}
+
+const dir = mkdtempSync(join(tmpdir(), "visits-"));
+process.on("exit", () => rmSync(dir, { recursive: true }));
+const mirror = await startOrigin(dir);
+for (const name of SUBJECTS.split(",")) {
+  const { path, imports } = subjects[name];
+  const { address, size } = path ? { address: mirror.url + path } : await startStudio(imports, mirror);
+  console.log(`${name}: ${size ?? (await fetch(address)).headers.get("Content-Length")} bytes in gzip`);
+  for (const [kind, device] of Object.entries(devices)) {
+    const all = [];
+    for (let i = 0; i < VISITS; i++) all.push(await visit(address, device, i === 0 && kind === "desktop" ? ROUNDS : 0));
+    console.log(
+      `  ${kind}: first value ${summary(all.map(({ first }) => first))}; reload ${summary(all.map(({ reload }) => reload))}`,
+    );
+    for (const [where, ms] of Object.entries(all[0].cpu)) console.log(`    CPU a round, ${where}: ${ms.toFixed(1)} ms`);
+  }
+}
+process.exit(0);
