@@ -2,6 +2,7 @@
 import { BaseChain, type Chain } from "./beacon/chain.js";
 import { warmUp } from "./beacon/curve.js";
 import { BRIEF_PATH, paramsOfEither, trustedHash } from "./beacon/genesis.js";
+import { preload } from "./beacon/mcl.js";
 import { BaseClient, type CallOptions, type Client, genesisQuery } from "./client/client.js";
 import { type ClientOptions, Servers } from "./client/servers.js";
 import { inSlices, type Steps } from "./steps.js";
@@ -30,20 +31,27 @@ export async function connect(
     genesisQuery(BRIEF_PATH, (body) => readChain(body, trusted)),
     options.signal,
   );
-  startLibrary();
+  void startLibrary();
   return new BaseClient(await asked, servers, options);
 }
 
-/** Work that only saves time later. If it fails, the check that needs it fails too, and says why. */
-const meanwhile = (steps: Steps<void>) => void inSlices(steps).catch(() => {});
+let started: Promise<void> | undefined;
+
+// This work only saves time later. If it fails, the check that needs it does it again, and says what is wrong.
+const ignore = () => {};
 
 /** @internal */
-export const startLibrary = () => meanwhile(warmUp());
+export const startLibrary = () =>
+  (started ??= preload()
+    .then(() => inSlices(warmUp()))
+    .catch(ignore));
 
 /** @internal A chain without the checks of transcripts and shares. Its keys are decoded while the first round is on its way. */
 export function readChain(document: Uint8Array, trusted: string): Chain {
   const chain = new BaseChain(paramsOfEither(document, trusted));
-  meanwhile(decodeKeys(chain));
+  startLibrary()
+    .then(() => inSlices(decodeKeys(chain)))
+    .catch(ignore);
   return chain as Chain;
 }
 

@@ -9,7 +9,7 @@ import { fileURLToPath } from "node:url";
 import axe from "axe-core";
 import { chromium, firefox } from "playwright-core";
 
-function installed(program, variable) {
+export function installed(program, variable) {
   const candidates = process.env.PATH.split(delimiter).map((dir) => join(dir, program));
   const path = process.env[variable] ?? candidates.find(existsSync);
   assert.ok(path, `install ${program}, or set ${variable}`);

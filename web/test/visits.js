@@ -1,8 +1,9 @@
 // npm run bench:visits: what a visit costs in Chromium at 120 members, against `tallylab origin`. It needs Linux.
-// TALLYLAB names that program, which is built otherwise. SUBJECTS picks some of those below, VISITS says how often each
-// is visited, ROUNDS over how many the CPU is counted, and TRACE=1 prints when each request began and ended.
+// TALLYLAB names that program, which is built otherwise. SUBJECTS and DEVICES pick some of those below, VISITS says how
+// often each is visited, ROUNDS over how many the CPU is counted,
+// and TRACE=1 prints when each request was sent.
 import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
 import { connect, createServer as createRelay } from "node:net";
@@ -12,9 +13,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { gzipSync } from "node:zlib";
 import { buildSync } from "esbuild";
-import { launch } from "./browser.js";
+import { installed } from "./browser.js";
 
-const { SUBJECTS = "watch,live,page,connect", VISITS = 5, ROUNDS = 30, TRACE } = process.env;
+const { SUBJECTS = "watch,live,page,connect", DEVICES = "desktop,phone", VISITS = 5, ROUNDS = 30, TRACE } = process.env;
 const root = fileURLToPath(new URL("../..", import.meta.url));
 
 /** Two are the mirror's own pages. The others are a studio's page on another host, which only shows each round's number. */
@@ -30,7 +31,10 @@ const devices = {
   desktop: { slowdown: 1, roundTrip: 0, bytesPerMs: Infinity },
   phone: { slowdown: 4, roundTrip: 150, bytesPerMs: 200 },
 };
-const link = { ...devices.desktop, freeAt: 0, bytes: 0 };
+const link = { ...devices.desktop, freeAt: 0, bytes: 0, began: 0 };
+
+const trace = (what) =>
+  TRACE && link.began && console.log((performance.now() - link.began).toFixed(0).padStart(8), what);
 
 async function listen(server) {
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
@@ -44,6 +48,13 @@ async function behindLink(port) {
     let sent = Promise.resolve();
     const inTurn = (act) => (sent = sent.then(act));
     browser.on("close", () => server.destroy()).pipe(server);
+    browser.on("data", (data) =>
+      trace(
+        String(data)
+          .split(" ")[1]
+          .replace(/.*\/v1/, ""),
+      ),
+    );
     server.on("data", (data) => {
       const arrives = performance.now() + link.roundTrip;
       link.bytes += data.length;
@@ -91,7 +102,7 @@ async function startStudio(imports, { chain, url }) {
     `<!doctype html><p id="number"></p><script type="module">${buildSync(options).outputFiles[0].text}</script>`,
   );
   const server = createServer((request, response) => {
-    if (request.url !== "/") return response.writeHead(204).end();
+    if (request.url !== "/") return response.writeHead(200, { "Content-Type": "text/plain" }).end("ok");
     if (request.headers["if-none-match"]) return response.writeHead(304).end();
     response.writeHead(200, { "Content-Type": "text/html", "Content-Encoding": "gzip", ETag: '"1"' }).end(body);
   });
@@ -102,23 +113,60 @@ async function startStudio(imports, { chain, url }) {
 function noteFirstValue() {
   const observer = new MutationObserver(() => {
     if (!/\d/.test(document.getElementById("number")?.textContent ?? "")) return;
-    console.info("first value", performance.now());
+    window.report(String(performance.now()));
     observer.disconnect();
   });
   observer.observe(document, { childList: true, subtree: true });
 }
 
-const processesOf = async (browser) =>
-  (await (await browser.newBrowserCDPSession()).send("SystemInfo.getProcessInfo")).processInfo;
+/** Speaks Chromium's protocol itself. Playwright would hold each new worker, and have every request reported. */
+async function launch() {
+  const profile = mkdtempSync(join(dir, "profile-"));
+  const flags = [
+    "--headless",
+    "--no-sandbox",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-extensions",
+    "--no-first-run",
+  ];
+  const child = spawn(
+    installed("chromium", "CHROMIUM"),
+    [...flags, "--remote-debugging-pipe", `--user-data-dir=${profile}`, "about:blank"],
+    { stdio: ["ignore", "ignore", "ignore", "pipe", "pipe"] },
+  );
+  const events = new EventEmitter();
+  let [count, rest] = [0, ""];
+  child.stdio[4].setEncoding("utf8").on("data", (text) => {
+    const messages = (rest + text).split("\0");
+    rest = messages.pop();
+    for (const { id, method, ...message } of messages.map((one) => JSON.parse(one))) events.emit(id ?? method, message);
+  });
+  const send = async (method, params, sessionId) => {
+    child.stdio[3].write(JSON.stringify({ id: ++count, method, params, sessionId }) + "\0");
+    const [{ result, error }] = await once(events, count);
+    if (error) throw new Error(`${method}: ${error.message}`);
+    return result;
+  };
+  const { targetId } = (await send("Target.getTargets")).targetInfos.find(({ type }) => type === "page");
+  const { sessionId } = await send("Target.attachToTarget", { targetId, flatten: true });
+  const close = () => Promise.all([once(child, "exit"), void send("Browser.close")]);
+  return { events, send, close, tell: (method, params) => send(method, params, sessionId) };
+}
 
-/** Milliseconds of CPU, for each kind of process and for the renderers' workers. */
+/** Milliseconds of CPU, by where they were spent. */
 function cpuOf(processes) {
   const used = {};
   for (const { id, type } of processes.filter(({ id }) => existsSync(`/proc/${id}`))) {
     for (const task of readdirSync(`/proc/${id}/task`)) {
       const read = (file) => readFileSync(`/proc/${id}/task/${task}/${file}`, "utf8");
-      const kind =
-        type !== "renderer" ? "rest of the browser" : read("comm").startsWith("Dedicated") ? "worker" : "page";
+      const thread =
+        task === String(id)
+          ? "main thread"
+          : read("comm").startsWith("Dedicated")
+            ? "worker"
+            : "painting, compiling and collecting";
+      const kind = type === "renderer" ? thread : "other processes";
       used[kind] = (used[kind] ?? 0) + parseInt(read("schedstat")) / 1e6;
     }
   }
@@ -149,32 +197,26 @@ async function slowed(processes, slowdown, promise) {
 /** A new browser's first visit and its reload, and then the CPU of some rounds. */
 async function visit(address, device, rounds) {
   const browser = await launch();
-  const page = await browser.newPage();
-  await page.addInitScript(noteFirstValue);
+  await browser.tell("Page.enable");
+  await browser.tell("Runtime.enable");
+  await browser.tell("Runtime.addBinding", { name: "report" });
+  await browser.tell("Page.addScriptToEvaluateOnNewDocument", { source: `(${noteFirstValue})()` });
   // The renderer that will be slowed must exist, and a browser that has just started is busy.
-  await page.goto(`${new URL(address).origin}/healthz`).catch(() => {});
-  await sleep(1500);
-  const processes = await processesOf(browser);
-  let began;
-  const trace = (mark) => (request) =>
-    console.log(`${(performance.now() - began).toFixed(0).padStart(8)} ${mark} ${request.url().replace(/.*\/v1/, "")}`);
-  if (TRACE) page.on("request", trace(">")).on("requestfinished", trace("<"));
-  const time = async (go) => {
-    Object.assign(link, device, { bytes: 0 });
-    const told = page.waitForEvent("console", {
-      predicate: (said) => said.text().startsWith("first value"),
-      timeout: 60_000,
-    });
-    began = performance.now();
-    const [said] = await slowed(processes, device.slowdown, Promise.all([told, go()]));
-    const result = { ms: Number(said.text().split(" ").at(-1)), bytes: link.bytes };
-    if (TRACE) console.log(`${result.ms.toFixed(0).padStart(8)} first value`);
-    Object.assign(link, devices.desktop);
+  await browser.tell("Page.navigate", { url: new URL("/healthz", address).href });
+  await sleep(3000);
+  const processes = (await browser.send("SystemInfo.getProcessInfo")).processInfo;
+  const time = async (method, params) => {
+    Object.assign(link, device, { bytes: 0, began: performance.now() });
+    const told = once(browser.events, "Runtime.bindingCalled", { signal: AbortSignal.timeout(60_000) });
+    const [[said]] = await slowed(processes, device.slowdown, Promise.all([told, browser.tell(method, params)]));
+    trace("the first value");
+    const result = { ms: Number(said.params.payload), bytes: link.bytes };
+    Object.assign(link, devices.desktop, { began: 0 });
     return result;
   };
-  const first = await time(() => page.goto(address, { waitUntil: "commit" }));
-  await sleep(4000); // the whole page checks the proofs of the keys after its first value
-  const reload = await time(() => page.reload({ waitUntil: "commit" }));
+  const first = await time("Page.navigate", { url: address });
+  await sleep(3000); // the whole page checks the proofs of the keys after its first value
+  const reload = await time("Page.reload");
   const cpu = {};
   if (rounds > 0) {
     await sleep(10_000);
@@ -198,9 +240,10 @@ for (const name of SUBJECTS.split(",")) {
   const { path, imports } = subjects[name];
   const { address, size } = path ? { address: mirror.url + path } : await startStudio(imports, mirror);
   console.log(`${name}: ${size ?? (await fetch(address)).headers.get("Content-Length")} bytes in gzip`);
-  for (const [kind, device] of Object.entries(devices)) {
+  for (const kind of DEVICES.split(",")) {
     const all = [];
-    for (let i = 0; i < VISITS; i++) all.push(await visit(address, device, i === 0 && kind === "desktop" ? ROUNDS : 0));
+    for (let i = 0; i < VISITS; i++)
+      all.push(await visit(address, devices[kind], i === 0 && kind === "desktop" ? ROUNDS : 0));
     console.log(
       `  ${kind}: first value ${summary(all.map(({ first }) => first))}; reload ${summary(all.map(({ reload }) => reload))}`,
     );

@@ -1,7 +1,9 @@
 // What the page knows of the beacon. The sections draw themselves from this.
 import { lookaheadOf } from "../../../js/src/beacon/chain.js";
+import { BRIEF_PATH } from "../../../js/src/beacon/genesis.js";
 import type { Committee, Info, Progress, Round } from "../../../js/src/index.js";
 import { earliestAfter, WINDOW } from "../../../js/src/registry/id.js";
+import { downloadGenesis } from "../worker/genesis.js";
 import type { BeaconNews, Earlier, Failure, Known, Remembered, Schedule } from "../worker/rounds.js";
 import { closingOf, isAtDraw } from "./address.js";
 import { Verifier } from "./verifier.js";
@@ -171,11 +173,13 @@ export function connect(url: string, trusted: string, { roundsAlone = false } = 
   announce("chain");
   announce("news");
   if (!url) return;
-  follower = new Verifier((news) => hear(news as BeaconNews));
-  const args = [beacon.url, trusted, { chain: recall("verified"), lineages: lineages() }] as const;
+  const verifier = (follower = new Verifier((news) => hear(news as BeaconNews)));
   // A draw's address shows no live rounds, and a saved copy may be newer than its mirror.
-  const job = roundsAlone
-    ? follower.run("followRounds", ...args)
-    : follower.run("follow", ...args, !isAtDraw() && !fromDisk);
-  job.catch(({ message }) => hear({ failure: { code: "unavailable", message } }));
+  const path = isAtDraw() || fromDisk ? "/v1/info" : BRIEF_PATH;
+  const start = { url: beacon.url, trusted, path, earlier: { chain: recall("verified"), lineages: lineages() } };
+  // A worker takes about as long to start as the genesis to come. If this fails, the worker asks again and says why.
+  const asked = downloadGenesis(start.url + path).catch(() => undefined);
+  asked
+    .then((body) => verifier.run(roundsAlone ? "followRounds" : "follow", { ...start, body: body?.slice() }))
+    .catch(({ message }) => hear({ failure: { code: "unavailable", message } }));
 }

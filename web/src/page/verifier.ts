@@ -9,6 +9,7 @@ const source = URL.createObjectURL(new Blob([WORKER], { type: "text/javascript" 
 export class Verifier {
   readonly #worker = new Worker(source);
   #stopped = false;
+  readonly #broken = new Promise((resolve) => (this.#worker.onerror = resolve));
 
   /** A worker cannot see whether its page is hidden. */
   readonly #tellHidden = () => this.#worker.postMessage({ hidden: document.hidden });
@@ -28,7 +29,7 @@ export class Verifier {
         if ("error" in data) reject(new Error(data.error));
         else resolve(data.value);
       };
-      this.#worker.onerror = () => reject(new Error("this browser could not run the verifier"));
+      void this.#broken.then(() => reject(new Error("this browser could not run the verifier")));
       this.#worker.postMessage({ job, args }, [port2]);
     });
   }

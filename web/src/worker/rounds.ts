@@ -1,12 +1,13 @@
 import { checkFounders } from "../../../js/src/beacon/chain.js";
-import { BRIEF_PATH, trustedHash } from "../../../js/src/beacon/genesis.js";
+import { trustedHash } from "../../../js/src/beacon/genesis.js";
 import { BaseClient } from "../../../js/src/client/client.js";
-import { download, sleep } from "../../../js/src/client/http.js";
+import { sleep } from "../../../js/src/client/http.js";
 import { hasCode } from "../../../js/src/errors.js";
 import { Chain, Client, StaleError, TallyglassError } from "../../../js/src/index.js";
 import type { ClientOptions, Committee, ErrorCode, Info, Progress, Round, Transcript } from "../../../js/src/index.js";
 import { inSlices } from "../../../js/src/steps.js";
-import { readChain, startLibrary } from "../../../js/src/watch.js";
+import { readChain } from "../../../js/src/watch.js";
+import { downloadGenesis } from "./genesis.js";
 import type { Report } from "./report.js";
 import type { Wait } from "./organise.js";
 
@@ -94,11 +95,22 @@ export interface Earlier {
   lineages: Record<string, Remembered | undefined>;
 }
 
+/** Where a follower begins. */
+export interface Start {
+  url: string;
+  /** With no hash, it takes the mirror's word for which chain that is. */
+  trusted: string;
+  earlier: Earlier;
+  /** That of the genesis, and what the page got there while this worker was starting. */
+  path: string;
+  body?: Uint8Array;
+}
+
 /** Asks for a genesis until one passes. */
-async function fetchGenesis<T>(address: string, verify: (body: Uint8Array) => T): Promise<T> {
-  for (let pause = 1000; ; pause = Math.min(2 * pause, 15_000)) {
+async function fetchGenesis<T>(address: string, verify: (body: Uint8Array) => T, first?: Uint8Array): Promise<T> {
+  for (let pause = 1000; ; [pause, first] = [Math.min(2 * pause, 15_000), undefined]) {
     try {
-      return verify(await download(fetch, { url: address, signal: new AbortController().signal }, 2 << 20));
+      return verify(first ?? (await downloadGenesis(address)));
     } catch (error) {
       tell({ failure: mirrorsFailure(error) });
     }
@@ -106,14 +118,12 @@ async function fetchGenesis<T>(address: string, verify: (body: Uint8Array) => T)
   }
 }
 
-/** With no trusted hash, it takes the mirror's word for which chain that is. */
-async function connect(url: string, path: string, trusted: string, earlier: Earlier): Promise<Client> {
-  const asked = fetchGenesis(url + path, (body) => {
+async function connect({ url, trusted, earlier, path, body }: Start): Promise<Client> {
+  const verify = (body: Uint8Array) => {
     const claimed = /"chain"\s*:\s*"([0-9a-f]{64})"/.exec(new TextDecoder().decode(body))?.[1];
     return readChain(body, trustedHash(trusted || (claimed ?? "00".repeat(32))));
-  });
-  startLibrary();
-  const chain = await asked;
+  };
+  const chain = await fetchGenesis(url + path, verify, body);
   const { members: _, ...genesis } = chain.info.genesis;
   tell({ schedule: { chain: chain.hash, genesis } });
   return new BaseClient(chain, [url], { ...waiting, committee: earlier.lineages[chain.hash]?.newest });
@@ -176,8 +186,8 @@ function committeeTeller(client: Client): () => void {
 const tellEnd = (error: unknown) => tell({ failure: mirrorsFailure(error) });
 
 /** Follows a mirror's rounds for good. */
-export async function followRounds(url: string, trusted: string, earlier: Earlier): Promise<void> {
-  const client = await connect(url, BRIEF_PATH, trusted, earlier);
+export async function followRounds(start: Start): Promise<void> {
+  const client = await connect(start);
   await watch(client, committeeTeller(client)).catch(tellEnd);
 }
 
@@ -185,20 +195,20 @@ export async function followRounds(url: string, trusted: string, earlier: Earlie
 const HEAD_START = 2000;
 
 /** The same, and tells the whole genesis too. That is eight times the size of a brief one, so a round may go first. */
-export async function follow(url: string, trusted: string, earlier: Earlier, roundFirst: boolean): Promise<void> {
-  const client = await connect(url, roundFirst ? BRIEF_PATH : "/v1/info", trusted, earlier);
+export async function follow(start: Start): Promise<void> {
+  const client = await connect(start);
   const { hash, lineage } = client.chain;
   const tellCommittees = committeeTeller(client);
   const shown = new Promise<void>((resolve) => watch(client, () => resolve(tellCommittees())).catch(tellEnd));
   let { params } = lineage;
   if (params.founders.length === 0) {
     await Promise.race([shown, sleep(HEAD_START)]);
-    const whole = await fetchGenesis(`${url}/v1/info`, (body) => Chain.restore(body, hash).lineage);
+    const whole = await fetchGenesis(`${start.url}/v1/info`, (body) => Chain.restore(body, hash).lineage);
     ({ params, rosters: lineage.rosters } = whole);
     void shown.then(tellCommittees);
   }
   tell({ info: params.info });
-  if (hash === earlier.chain) return;
+  if (hash === start.earlier.chain) return;
   // The hash binds the keys, and members run no chain whose proofs are false. So nothing needs to wait for this.
   await inSlices(checkFounders(params)).then(
     () => tell({ proved: hash }),
