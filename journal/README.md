@@ -142,6 +142,8 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Running a lotto](running-a-lotto.md)
 - [Ten million entrants](ten-million-entrants.md)
 - [The page](page.md)
+- [A browser's first value](first-value.md): a brief genesis, and what a round costs
+- [Trimming the WebAssembly](trimming-mcl.md)
 - [A whole draw on the page](draws-on-the-page.md) (version 2, partly replaced)
 - [Draw IDs on the page](ids-on-the-page.md) (version 3)
 - [Files, lists and the time on the page](files-and-time-on-the-page.md)

@@ -44,6 +44,8 @@ func TestTheGenesisIsCompressedForThoseWhoAcceptThat(t *testing.T) {
 	s := start(t)
 	for path, want := range map[string][]byte{"/v1/info": network.Info(), "/v1/info?brief=true": network.BriefInfo()} {
 		expect(t, path, get(s.URL+path, "Accept-Encoding", "identity"), 200, want)
+		cached := get(s.URL+api.ChainPath(network.Hash())+path, "Accept-Encoding", "gzip", "X-Forwarded-For", "192.0.2.1")
+		expect(t, "for a proxy's cache, "+path, cached, 200, want)
 		zipped := get(s.URL+path, "Accept-Encoding", "gzip")
 		got := chaintest.Must(io.ReadAll(chaintest.Must(gzip.NewReader(bytes.NewReader(zipped.Body)))))
 		if !bytes.Equal(got, want) || zipped.Header.Get("Vary") != "Accept-Encoding" {

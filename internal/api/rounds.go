@@ -27,6 +27,10 @@ func (s *server) getInfo(req *request) error {
 	if req.query.given&briefParameter != 0 {
 		info = s.briefInfo
 	}
+	// A proxy may keep this answer for all its readers, whatever they accept. So compressing it is the proxy's job.
+	if req.namesChain && len(req.conn.Header("X-Forwarded-For")) > 0 {
+		info.zipped = info.plain
+	}
 	req.conn.Send(info.chargedTo(req), req.caching(true))
 	return nil
 }

@@ -1,7 +1,6 @@
 // npm run bench:visits: what a visit costs in Chromium at 120 members, against `tallylab origin`. It needs Linux.
 // TALLYLAB names that program, which is built otherwise. SUBJECTS and DEVICES pick some of those below, VISITS says how
-// often each is visited, ROUNDS over how many the CPU is counted,
-// and TRACE=1 prints when each request was sent.
+// often each is visited, ROUNDS over how many the CPU is counted, and TRACE=1 prints when each request was sent.
 import { execFileSync, spawn } from "node:child_process";
 import { EventEmitter, once } from "node:events";
 import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
@@ -217,15 +216,17 @@ async function visit(address, device, rounds) {
   const first = await time("Page.navigate", { url: address });
   await sleep(3000); // the whole page checks the proofs of the keys after its first value
   const reload = await time("Page.reload");
-  const cpu = {};
+  const each = {};
   if (rounds > 0) {
     await sleep(10_000);
-    const before = cpuOf(processes);
+    const [before, bytes] = [cpuOf(processes), link.bytes];
     await sleep(2000 * rounds);
-    for (const [kind, used] of Object.entries(cpuOf(processes))) cpu[kind] = (used - before[kind]) / rounds;
+    for (const [kind, used] of Object.entries(cpuOf(processes)))
+      each[`ms of CPU, ${kind}`] = (used - before[kind]) / rounds;
+    each.bytes = (link.bytes - bytes) / rounds;
   }
   await browser.close();
-  return { first, reload, cpu };
+  return { first, reload, each };
 }
 
 function summary(loads) {
@@ -247,7 +248,7 @@ for (const name of SUBJECTS.split(",")) {
     console.log(
       `  ${kind}: first value ${summary(all.map(({ first }) => first))}; reload ${summary(all.map(({ reload }) => reload))}`,
     );
-    for (const [where, ms] of Object.entries(all[0].cpu)) console.log(`    CPU a round, ${where}: ${ms.toFixed(1)} ms`);
+    for (const [what, cost] of Object.entries(all[0].each)) console.log(`    a round: ${cost.toFixed(1)} ${what}`);
   }
 }
 process.exit(0);
