@@ -32,7 +32,7 @@ No instruction is rewritten, and the data are what the library made itself. So a
 
 **A wrong guess.** We took it that every pointer to a function stands in the data after the start. The vectors and the comparison with the second library all passed so.
 Then we read every indirect call in the disassembly. One function picks its routine from 24 constants, by the size of a number, and six of those had become traps.
-The others had been kept only because small numbers in the data look like pointers. No test reaches those six, so `trim.js` names that range, and a new version of mcl needs the same reading.
+The others had been kept only because small numbers in the data look like pointers. Those tests never reached the six, so `trim.js` names that range, and a new version of mcl needs the same reading.
 
 **The price.** Each build takes 2 s longer. A first call that cannot wait unpacks in JavaScript, which took about 25 ms, and saves the library's start, which took 8.
 The watcher and the page unpack with the platform's `DecompressionStream`.
