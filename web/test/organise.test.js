@@ -174,7 +174,7 @@ function testsIn(brand, start) {
     /** A claim is all that may be sent, and it has no room for a name or a title. */
     function assertOnlyClaimsLeft(mirror, secrets) {
       const path =
-        /^(\/chains\/[0-9a-f]{64})?\/(d\/[\w-]+|v1\/(info|status|lineage|stream|draws\/[\w-]+|(rounds|epochs)\/(\d+|latest)(\/seal)?))?(\?from=\d+(&count=\d+&rank=0)?)?$/;
+        /^(\/chains\/[0-9a-f]{64})?\/(d\/[\w-]+|v1\/(info(\?brief=true)?|status|lineage|stream|draws\/[\w-]+|(rounds|epochs)\/(\d+|latest)(\/seal)?))?(\?from=\d+(&count=\d+&rank=0)?)?$/;
       for (const { method, url, headers, body } of mirror.heard) {
         assert.equal(body, "");
         assert.equal(headers.cookie ?? headers.referer, undefined);

@@ -442,12 +442,12 @@ describe("the page", { timeout: 600_000 }, () => {
 
   test("refuses a chain with a false proof of a key, on every visit", async (t) => {
     const cases = JSON.parse(readFileSync(new URL("../../docs/vectors/genesis.json", import.meta.url)));
-    const { input } = cases.find(({ reason = "" }) => /proof is false|possession/.test(reason));
+    const { input } = cases.find(({ name }) => name === "rogue certificate key");
     const liar = await startLiar(t, url);
     liar.tamper = (path, body) => (path.startsWith("/v1/info") ? input : body);
     const page = await open(t, browser, liar.url);
     for (let visit = 0; visit < 2; visit++) {
-      await sees(page, "#warnings", /sent a false answer.*proof is false/);
+      await sees(page, "#warnings", /sent a false answer.*certificate_proof is false/);
       assert.equal(await page.textContent("#chain"), "");
       await page.reload();
     }

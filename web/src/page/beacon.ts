@@ -115,13 +115,14 @@ function hear(news: BeaconNews): void {
     const { chain } = news.schedule;
     Object.assign(beacon, news, { trouble: undefined, conflict: remembered(chain).conflict });
     if (beacon.conflict) follower?.stop();
-    learn(chain, {}); // before "verified" can change, and part an older page's committee from its chain
+    learn(chain, {}); // before the line below can part an older page's committee from its chain
+    remember("verified", chain);
     announce("chain");
   } else if ("info" in news) {
     beacon.info = news.info;
     announce("chain");
   } else if ("proved" in news) {
-    remember("verified", news.proved);
+    remember("proved", news.proved);
   } else if ("disproved" in news) {
     follower?.stop();
     const { url, trusted } = beacon;
@@ -176,7 +177,7 @@ export function connect(url: string, trusted: string, { roundsAlone = false } = 
   const verifier = (follower = new Verifier((news) => hear(news as BeaconNews)));
   // A draw's address shows no live rounds, and a saved copy may be newer than its mirror.
   const path = isAtDraw() || fromDisk ? "/v1/info" : BRIEF_PATH;
-  const start = { url: beacon.url, trusted, path, earlier: { chain: recall("verified"), lineages: lineages() } };
+  const start = { url: beacon.url, trusted, path, earlier: { chain: recall("proved"), lineages: lineages() } };
   // A worker takes about as long to start as the genesis to come. If this fails, the worker asks again and says why.
   const asked = downloadGenesis(start.url + path).catch(() => undefined);
   asked
