@@ -277,7 +277,8 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 		TakesClaims:   func() bool { return !m.retired() },
 		OnReader:      func() {}, Evidence: func(string) []byte { return nil }, // only members have a use for these
 		Log: m.Log, Registry: m.Registry, Notes: m.notes, Now: m.Now,
-		Page: api.Page{HTML: web.Page, Policy: web.Policy(), Live: &api.Page{HTML: web.Live, Policy: web.LivePolicy()}}, StoreSince: m.storeSince,
+		Page:       api.Page{HTML: web.Page, Policy: web.Policy(), Live: &api.Page{HTML: web.Live, Policy: web.LivePolicy()}},
+		StoreSince: m.storeSince,
 	}
 	if m.isRelay() {
 		c.Past = m.past
