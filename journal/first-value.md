@@ -32,7 +32,7 @@ Times are in ms, and are the median and range of three visits. The old page had 
 | `/live` | **734**, 716 to 924 (408) | **511**, 320 to 560 (365) | 2,509, 2,167 to 2,655 (2,041) | **1,757**, 1,749 to 2,592 (1,448) |
 | the page | **597**, 466 to 880 (394) | **457**, 298 to 647 (326) | 2,930, 2,898 to 4,042 (2,880) | **2,399**, 1,940 to 2,587 (2,113) |
 
-Bold ones miss. `Client.connect` took 2.5 s on the desktop. No quiet machine or real phone was tried, and handshakes are left out, which would add 0.3 s on the phone.
+Bold ones miss. `Client.connect` took 2.5 s on the desktop and 20 s on the phone, in one visit each. No quiet machine or real phone was tried, and handshakes are left out, which would add 0.3 s on the phone.
 In its quieter visit, the watcher's phone asked for the genesis at 0.91 s, for the lineage and the round at 1.21 s, and for the seal at 1.43 s. It had the value at 1.97 s.
 The two pages must also be laid out and start a worker, which takes 0.1 s or more on the desktop.
 
