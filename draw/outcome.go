@@ -8,10 +8,12 @@ import (
 )
 
 // An Outcome is as much of a result as follows from the chain alone. It is empty for a
-// list with weights, since the chain does not say who holds which tickets.
+// list with weights, since the chain does not say who holds which tickets, and for a sample with strata.
 type Outcome struct {
 	// Numbers has each drum's integers. A draw of integers has one drum.
 	Numbers [][]int64 `json:"numbers,omitempty"`
+	// Bonus has the first drum's bonus balls.
+	Bonus []int64 `json:"bonus,omitempty"`
 	// Positions are places in the list, from 0, in the order drawn: winners and then alternates, a
 	// sample without its extensions, a shuffle, or a bracket's unseeded entrants in order of rank.
 	Positions []uint64 `json:"positions,omitempty"`
@@ -35,7 +37,8 @@ func (c *Claim) Outcome(randomness beacon.Hash, most int) (o Outcome) {
 				o.Numbers = append(o.Numbers, below.integers(count, drum.Range))
 			}
 		}
-	case c.Weight != c.Count:
+		o.Numbers, o.Bonus = r.withoutBonus(o.Numbers)
+	case c.Weight != c.Count || c.Stratified:
 	case r.Method == Winners:
 		o.Positions = below.pickInOrder(take(min(r.Count+r.Alternates, c.Count)), c.Count)
 	case r.Replacement:

@@ -23,6 +23,8 @@ type Receipt struct {
 	Round  *beacon.Round
 	Chain  *beacon.Chain
 	Stamp  *beacon.Stamp // nil if the plan is not registered
+	// Announcement is what [FindAnnouncement] gives, and is set after [Plan.Run].
+	Announcement *beacon.Stamp
 }
 
 // ErrNeedList reports that the plan has entrants, and none were given.
@@ -50,6 +52,9 @@ func (p *Plan) CheckList(list *List) error {
 		return invalid("list", errors.New("it was not read in the way that the plan says"))
 	case list.summary.Weight != p.Entrants.Weight || list.summary.Root != p.Entrants.Root:
 		return invalid("list", errors.New("a name, a weight, another column or the order differs from the plan's list"))
+	}
+	if _, err := p.Populations(list); err != nil {
+		return invalid("list", err)
 	}
 	return nil
 }
@@ -138,7 +143,7 @@ func (p *Plan) Run(
 		return nil, err
 	}
 	result := p.result(newChooser(seed(p.Hash(), round.Randomness)), list, extra)
-	return &Receipt{p, extra, result, round, chain, stamp}, nil
+	return &Receipt{p, extra, result, round, chain, stamp, nil}, nil
 }
 
 func seed(plan, randomness beacon.Hash) beacon.Hash {
@@ -154,6 +159,8 @@ type receiptJSON struct {
 	Info     json.RawMessage `json:"info"`
 	Lineage  []string        `json:"lineage,omitempty"`
 	Stamp    spec.Hex        `json:"stamp,omitempty"`
+
+	Announcement spec.Hex `json:"announcement,omitempty"`
 }
 
 // Trust is what a checker knows from somewhere other than the document.
@@ -266,7 +273,11 @@ func (doc *receiptJSON) repeat(trusted beacon.Hash, entrants func(Layout) (*List
 			return nil, err
 		}
 	}
-	return p.Run(chain, stamp, round, list, doc.Extra)
+	r, err := p.Run(chain, stamp, round, list, doc.Extra)
+	if err == nil && doc.Announcement != nil {
+		err = r.takeAnnouncement(doc.Announcement)
+	}
+	return r, err
 }
 
 // layout says how to read a list that is offered for the plan, even if that binds none.
@@ -282,7 +293,7 @@ func (r Result) compare(drawn Result) error {
 		differ("winners", r.Winners, drawn.Winners), differ("alternates", r.Alternates, drawn.Alternates),
 		differ("sample", r.Sample, drawn.Sample), differ("order", r.Order, drawn.Order),
 		differ("bracket", r.Bracket, drawn.Bracket), differ("integers", r.Integers, drawn.Integers),
-		differ("drums", spelled(r.Drums), spelled(drawn.Drums)),
+		differ("drums", spelled(r.Drums), spelled(drawn.Drums)), differ("bonus balls", r.Bonus, drawn.Bonus),
 	)
 }
 

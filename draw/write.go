@@ -30,6 +30,7 @@ func (r *Receipt) WriteTo(w io.Writer) (int64, error) {
 	writeArray(out, "", "drums", r.Result.Drums, func(b []byte, numbers []int64) []byte {
 		return append(appendIntegers(append(b, '['), numbers, ", "), ']')
 	})
+	writeArray(out, ",", "bonus", r.Result.Bonus, appendInteger)
 	fmt.Fprintf(out, "\n  },\n  \"round\": %s,\n  \"info\": %s",
 		bytes.TrimSpace(r.Round.JSON()), bytes.TrimSpace(r.Chain.Info()))
 	if lineage := lineageOf(r.Chain, r.Round, r.Stamp); len(lineage) > 0 {
@@ -37,6 +38,9 @@ func (r *Receipt) WriteTo(w io.Writer) (int64, error) {
 	}
 	if r.Stamp != nil {
 		fmt.Fprintf(out, ",\n  \"stamp\": \"%x\"", r.Stamp.Bytes())
+	}
+	if r.Announcement != nil {
+		fmt.Fprintf(out, ",\n  \"announcement\": \"%x\"", r.Announcement.Bytes())
 	}
 	out.WriteString("\n}\n")
 	err := out.Flush()
@@ -77,6 +81,7 @@ func (r Result) WriteText(w io.Writer) error {
 	writeLines(out, "place", r.Order, name)
 	writeLines(out, "integer", r.Integers, appendInteger)
 	writeLines(out, "drum", r.Drums, func(b []byte, numbers []int64) []byte { return appendIntegers(b, numbers, " ") })
+	writeLines(out, "bonus", r.Bonus, appendInteger)
 	writeLines(out, "match", r.Bracket, func(b []byte, m Match) []byte {
 		b = name(b, m[0])
 		if m[1] == "" {

@@ -90,6 +90,8 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Datagram leases at a mirror](leases.md)
 - [A million clients on one machine](a-million-clients.md)
 - [Parked streams: the gate](parked-streams.md)
+- [The keeper](keeper.md)
+- [Endless streams, which also bring seals](endless-streams.md), and why hearings lose nothing
 - [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)
 - [Nobody is trusted for a place in a list](pins-and-lists.md)
 - [One fetcher, which measures its link](one-fetcher.md) (version 3)
@@ -105,8 +107,10 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
 - [A chain for draws](chain-for-draws.md)
+- [Postmarks](postmarks.md)
 - [Keeping every ticket](keeping-every-ticket.md)
 - [Copies of an office's folder](copies-of-an-office.md)
+- [Selling postmarked tickets, and orders that are safe to repeat](selling-postmarked-tickets.md)
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)
 - [Claims with parts: series, batches and tickets](claims-with-parts.md)
 - [Attacking tickets, leases and tiles](attacking-tickets-and-leases.md)
@@ -127,6 +131,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [The TypeScript client on feeds and tiles](typescript-feeds.md), and the embedded live view
 - [Tiles](tiles.md): history as files, and many openings in one check
 - [Exports](exports.md): history that can be checked again, and served by any web server
+- [Listing one organiser's draws](listing-draws.md)
 - [Verifying a round in 5 ms in TypeScript](typescript-speed.md) (version 2)
 - [A second verifier, from the specifications alone](second-verifier.md)
 - [Dice and shuffles from a round](game-results.md)
@@ -140,6 +145,10 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Reading what people see](reading-what-people-see.md)
 - [Roles, counts, typed tickets, and bets at any size](asking-before-drawing.md)
 - [Running a lotto](running-a-lotto.md)
+- [Bonus balls, system bets and an index of tickets](bonus-balls.md)
+- [Draws through the relay](draws-through-the-relay.md)
+- [Strata from a manifest](strata.md)
+- [Announcing an ID](announcing-an-id.md)
 - [Ten million entrants](ten-million-entrants.md)
 - [The page](page.md)
 - [A browser's first value](first-value.md): a brief genesis, and what a round costs
@@ -164,6 +173,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Testing the wiring by dropping its pieces](testing-the-wiring.md) (version 3)
 - [Moving the servers' tests to a fake clock](tests-on-a-fake-clock.md)
 - [Making CI quick](quick-ci.md), and then [CI from queues](ci-queues.md)
+- [CI on eight cores](ci-on-eight-cores.md)
 - [What could be deleted, and what had to stay](what-went.md)
 - [Running version 2 at full size](version-2-at-full-size.md) (version 2)
 - [What a peer may cost: one upload budget, and a charge for raw bytes](link-budgets.md) (version 2)
@@ -313,6 +323,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PH4](bugs/PH4-role-taken-for-a-title.md) | An entrant with a role was taken for the header | fixed | a tester |
 | [PH5](bugs/PH5-counts-are-drawn.md) | The counts of groups were drawn | fixed | a tester |
 | [PH6](bugs/PH6-typed-tickets-and-broken-cells.md) | Typed tickets were ignored, and a pasted cell gave two entrants | fixed | a tester |
+| [US3](bugs/US3-bonus-and-system-bets-get-no-class.md) | A bonus game's bets and system bets got no class | fixed | a tester |
 | [US2](bugs/US2-large-file-of-bets-is-not-checked.md) | A large file of bets was bound unchecked | fixed | a tester |
 | [PG1](bugs/PG1-header-drawn.md) | A header or a footer was drawn | fixed | a tester |
 | [PG2](bugs/PG2-one-word-chooses-the-column.md) | One known word chose the wrong column | fixed | a tester |
@@ -784,6 +795,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PH1](bugs/PH1-true-file-is-red.md) | The organiser's own file was called false | fixed | a tester |
 | [PH2](bugs/PH2-last-receipt-wins.md) | An item of a sample's extension "was not drawn" | fixed | a tester |
 | [PH3](bugs/PH3-earlier-draw-stays-behind.md) | A true draw was red after another had been checked | fixed | a tester |
+| [PH7](bugs/PH7-honest-lotto-not-shown-fair.md) | An honest lotto was not shown to be fair | fixed for an announced ID | a tester |
 | [PH8](bugs/PH8-changed-name-gets-a-wrong-reason.md) | A changed name was blamed on a header or a carriage return | fixed | a tester |
 | [PH9](bugs/PH9-named-link-names-nobody.md) | The link with the winners' names showed none | fixed in part | a tester |
 | [PH11](bugs/PH11-second-draw-skips-the-warning.md) | No warning came of more winners than entrants | fixed | a tester |

@@ -29,6 +29,7 @@ func drawCommand() *cobra.Command {
 "import" shows how a workbook or table is read, and prints its plain list.
 "id" prints the ID before there is a list, for tickets. "find" looks an ID up, and
 shows the result even if no receipt is published. "winners" lists a lotto's winning bets.
+"list" gives all of one organiser's draws, and checks a folder of their receipts.
 
 If the list is private, "prove" gives one entrant a proof of entry to "check".
 Or "hide" makes one file for all, with which "check" and "verify" need no list.`,
@@ -40,6 +41,7 @@ Or "hide" makes one file for all, with which "check" and "verify" need no list.`
 	cmd.AddCommand(drawImportCommand(), drawWinnersCommand())
 	cmd.AddCommand(drawIDCommand(), drawCommitCommand(), drawRunCommand(), drawVerifyCommand(), drawFindCommand())
 	cmd.AddCommand(drawProveCommand(), drawHideCommand(), drawCheckCommand(), drawStreamCommand(), drawKeyCommand())
+	cmd.AddCommand(drawLedgerCommand())
 	return cmd
 }
 
@@ -119,7 +121,7 @@ func describePlan(w io.Writer, p *draw.Plan) {
 		fmt.Fprintf(w, "title     %q\n", p.Title)
 	}
 	list := cmp.Or(p.Entrants, new(draw.Summary))
-	describeRules(w, p.Rules, list.Count, list.Weight)
+	describeClaim(w, &draw.Claim{Rules: p.Rules, Count: list.Count, Weight: list.Weight, Stratified: len(p.Strata) > 0})
 	fmt.Fprintf(w, "chain     %v\n", p.Chain)
 	if p.Registration == nil {
 		fmt.Fprintf(w, "round     %d, due at %s\n", p.Round, p.Due)
@@ -142,10 +144,17 @@ func receiptValues(r *draw.Receipt) object {
 	return value
 }
 
-// describeRules also says when no bets are bound, since an ID does not promise that any will be.
 func describeRules(w io.Writer, r draw.Rules, count, weight uint64) {
+	describeClaim(w, &draw.Claim{Rules: r, Count: count, Weight: weight})
+}
+
+// describeClaim also says when no bets are bound, since an ID does not promise that any will be.
+func describeClaim(w io.Writer, c *draw.Claim) {
+	r, count, weight := c.Rules, c.Count, c.Weight
 	method := describeMethod(r)
-	if r.Method == draw.Sample && weight > count {
+	if c.Stratified && len(r.Strata) == 0 {
+		method = strings.Replace(method, ",", ", in the strata that its plan names,", 1)
+	} else if r.Method == draw.Sample && weight > count && !c.Stratified {
 		method = strings.Replace(method, ",", ", by weight,", 1)
 	}
 	fmt.Fprintf(w, "method    %s\n", method)
@@ -154,6 +163,8 @@ func describeRules(w io.Writer, r draw.Rules, count, weight uint64) {
 		fmt.Fprintln(w, "bets      none are bound, so nothing shows which tickets were sold")
 	case drawsNumbers(r.Method):
 		fmt.Fprintf(w, "bets      %d are bound by the plan\n", count)
+	case c.Stratified:
+		fmt.Fprintf(w, "entrants  %d, with %d items in all\n", count, weight)
 	case weight == count:
 		fmt.Fprintf(w, "entrants  %d, with equal chances\n", count)
 	default:
@@ -177,7 +188,7 @@ func describeMethod(r draw.Rules) string {
 	case draw.Bracket:
 		return fmt.Sprintf("a bracket, seeds: %d", r.Seeds)
 	case draw.Drums:
-		return describeDrums(r.Drums)
+		return describeDrums(r.Drums) + describeLotto(r.Lotto)
 	}
 	text := fmt.Sprintf("integers: %d, from %d to %d", r.Count, r.Range.Min, r.Range.Max)
 	if r.Range.Distinct {
@@ -187,7 +198,16 @@ func describeMethod(r draw.Rules) string {
 }
 
 func describeSample(r draw.Rules) string {
-	text := fmt.Sprintf("a sample of %d", r.Count)
+	text := fmt.Sprintf("a sample of %d", r.Size())
+	var strata []string
+	for _, s := range r.Strata {
+		strata = append(strata, fmt.Sprintf("%d of %q", s.Count, s.Name))
+	}
+	if len(strata) > 0 && r.Strata[0].Name == "" {
+		text += " single items"
+	} else if len(strata) > 0 {
+		text += " single items (" + strings.Join(strata, "; ") + ")"
+	}
 	if r.Replacement {
 		text += ", with replacement"
 	}
@@ -209,6 +229,20 @@ func describeDrums(drums []draw.Drum) string {
 	return "drums: " + strings.Join(texts, "; ")
 }
 
+func describeLotto(l draw.Lotto) (text string) {
+	add := func(has bool, words ...any) {
+		if has {
+			text += "; " + fmt.Sprint(words...)
+		}
+	}
+	add(l.Bonus > 0, "bonus balls: ", l.Bonus)
+	add(l.System > 0, "system bets of up to ", l.System, " numbers")
+	add(l.Stakes, "stakes")
+	add(l.Lines, "tickets of several lines")
+	add(len(l.Prizes) > 0, "prizes: ", strings.Join(l.Prizes, ", "))
+	return text
+}
+
 // describeList says how a list was read, and where a list may not mean what its reader takes it to.
 func describeList(w io.Writer, p *draw.Plan, list *draw.List) {
 	if list == nil || drawsNumbers(p.Method) { // bets are whole lines, and change nobody's chances
@@ -220,6 +254,17 @@ func describeList(w io.Writer, p *draw.Plan, list *draw.List) {
 	}
 	if list.LooksLikeTable() {
 		fmt.Fprintln(w, "note      the list looks like a table, but each whole line is read as a name with one ticket")
+	}
+}
+
+// describeStrata lets a reviewer compare each stratum with the counts that it should have.
+func describeStrata(w io.Writer, p *draw.Plan, list *draw.List) {
+	if list == nil {
+		return
+	}
+	populations, _ := p.Populations(list) // the list has been checked
+	for i, all := range populations {
+		fmt.Fprintf(w, "stratum   %q has %d items in %d rows\n", p.Strata[i].Name, all.Items, all.Entries)
 	}
 }
 

@@ -98,6 +98,7 @@ func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) 
 	case time.Since(c.Due(stamp.Round)) > c.Chain().Period():
 		remark = ", and its round is overdue at these mirrors"
 	}
+	age := draw.AgeOf(c.Chain(), stamp, findAnnouncement(ctx, c, stamp, cmd.ErrOrStderr()))
 	origin, err := fetchOrigin(ctx, c, round)
 	if err != nil {
 		return err
@@ -106,8 +107,9 @@ func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) 
 			"closes": id.Closes().Format(beacon.TimeLayout), "organiser": claim.Organiser, "plan_hash": claim.Plan,
 			"rules": claim.Rules, "count": claim.Count, "weight": claim.Weight,
 			"round": stamp.Round, "due": c.Due(stamp.Round).Format(beacon.TimeLayout)})
-		if isLate(c.Chain(), stamp) {
-			origin.values["late"] = true
+		maps.Copy(origin.values, age.Values())
+		if claim.Stratified {
+			origin.values["stratified"] = true
 		}
 		if round != nil {
 			origin.values["outcome"] = claim.Outcome(round.Randomness, most)
@@ -117,12 +119,15 @@ func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) 
 	fmt.Fprintf(w, "status    %s%s\n", status, remark)
 	describeID(w, id)
 	fmt.Fprintf(w, "organiser %v\nplan      %v\n", claim.Organiser, claim.Plan)
-	describeRules(w, claim.Rules, claim.Count, claim.Weight)
+	describeClaim(w, claim)
 	describeRound(w, c.Chain(), stamp.Round)
-	describeLate(w, c.Chain(), stamp)
+	describeAge(w, age)
 	fmt.Fprintf(w, "chain     %v\n%v\n%s\n", c.Chain().Hash(), origin, readersRule)
 	if round == nil {
 		return failure
+	} else if claim.Stratified {
+		_, err = fmt.Fprintln(w, `The strata are only in the plan, so "draw run" needs that and the list to name the sample.`)
+		return err
 	} else if claim.Weight != claim.Count {
 		_, err = fmt.Fprintln(w, `Who holds which tickets is only in the list, so "draw run" needs that to name the winners.`)
 		return err
@@ -149,7 +154,7 @@ func printOutcome(w io.Writer, rules draw.Rules, o draw.Outcome) error {
 	case draw.Integers:
 		r.Integers = o.Numbers[0]
 	case draw.Drums:
-		r.Drums = o.Numbers
+		r.Drums, r.Bonus = o.Numbers, o.Bonus
 	case draw.Bracket:
 		for i, entry := range entries {
 			fmt.Fprintf(w, "rank\t%d\t%s\n", int(rules.Seeds)+i+1, entry)

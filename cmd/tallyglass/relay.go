@@ -28,8 +28,8 @@ the last minutes in memory, and fetches older history when a reader asks for it.
 Name several mirrors or other relays, of different operators. Each round comes from the
 quickest. At a start it waits until over half of them, or a pinned one, confirm what it takes.
 
-With --calls it also rolls dice, deals matches and checks tickets for programs on its own
-machine, in any language. docs/guides/other-languages.md lists those calls.`,
+With --calls it also rolls dice, deals matches, and runs draws and tickets for programs on
+its own machine, in any language. docs/guides/other-languages.md lists those calls.`,
 		Example: "  tallyglass relay --chain HASH --url https://a.example,https://b.example,https://c.example",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
@@ -37,7 +37,7 @@ machine, in any language. docs/guides/other-languages.md lists those calls.`,
 	cmd.Flags().StringSliceVar(&f.urls, "url", nil, "the `URL` of a mirror or relay to follow; repeat it")
 	f.calls.addFlags(cmd)
 	f.servingFlags.addFlags(cmd)
-	configurable(cmd, "relay", "genesis", "tls-cert", "tls-key", "office")
+	configurable(cmd, "relay", "genesis", "tls-cert", "tls-key", "office", "keeper")
 	return cmd
 }
 
@@ -56,9 +56,11 @@ func (f *relayFlags) run(ctx context.Context) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	registry := host.Registry("relay", nil)
+	f.calls.metrics = registry
 	if l != nil {
 		group.Go(func() error { return f.calls.serve(ctx, l, c, f.urls, f.pinned) })
 	}
-	group.Go(func() error { return f.serve(ctx, c, host.Registry("relay", nil)) })
+	group.Go(func() error { return f.serve(ctx, c, registry) })
 	return group.Wait()
 }

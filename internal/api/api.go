@@ -82,6 +82,9 @@ type Config struct {
 	// StoreSince is the time since which a mirror with a disk has forgotten nothing.
 	StoreSince time.Time
 
+	// Postmark is given each slip whose signature is sound. It may wait, and fails with an error of package slips.
+	Postmark func(spec.SignedSlip) (spec.Postmark, error)
+
 	// Past is for a relay, whose store lacks it.
 	Past Past
 
@@ -96,6 +99,9 @@ type Config struct {
 	TLS *tls.Config
 	// LeasePort is the UDP port on which this server gives leases, or 0.
 	LeasePort uint16
+	// Park is offered a stream with seals whenever that has been sent all that is due, and is about to wait.
+	// If it takes the stream, nothing more is sent, and the connection is closed. It must be cheap, or detach.
+	Park func(conn *httpd.Conn, rank uint8, at spec.StreamPosition) (taken bool)
 	// Retired is the operator's word that the store holds all that there is, whatever the clock says.
 	Retired bool
 	// LineageUnsure takes the handovers out of that word, since the store may have lost some.
@@ -125,6 +131,9 @@ type server struct {
 	caches
 	opener atomic.Pointer[opener] // see [server.compactOpener]
 
+	released atomic.Pointer[release] // see [server.releasePieces]
+	seals    [recentSeals]sealSlot
+
 	broadcaster *httpd.Broadcaster // of each new round
 }
 
@@ -147,6 +156,7 @@ func newServer(c Config) *server {
 		caches:        newCaches(c.Limits),
 	}
 	s.started.Store(new(c.Now()))
+	s.released.Store(new(release))
 	return s
 }
 
@@ -170,6 +180,7 @@ func Serve(ctx context.Context, c Config) error {
 
 	s := newServer(c)
 	defer s.metrics.Register(c.Registry, c.TLS)()
+	s.releasePieces(c.Store.Head(), c.Store.Head().Round)
 	s.broadcaster.Advance(c.Store.Head().Round+1, s.renderBroadcast)
 	group, ctx := errgroup.WithContext(ctx)
 	broadcasting, stop := context.WithCancel(context.WithoutCancel(ctx)) // until the last reader has gone
@@ -190,8 +201,11 @@ func (s *server) newEndpoint(l Limits, q *queues) *httpd.Endpoint {
 		req := &request{conn: conn, queues: q}
 		return func() *httpd.Problem { return s.handle(req) }
 	})
-	endpoint.TakesPost = func(path []byte) bool { return string(bytes.TrimPrefix(path, s.chainPath)) == drawsPath }
+	endpoint.TakesPost = func(path []byte) bool {
+		path = bytes.TrimPrefix(path, s.chainPath)
+		return string(path) == drawsPath || string(path) == postmarksPath
+	}
 	endpoint.IsHealth = func(path []byte) bool { return string(bytes.TrimPrefix(path, s.chainPath)) == healthPath }
-	endpoint.Vital, endpoint.Proxies = s.vital, s.Proxies
+	endpoint.Vital, endpoint.Proxies, endpoint.HandsOver = s.vital, s.Proxies, s.Park != nil
 	return endpoint
 }

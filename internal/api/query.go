@@ -23,7 +23,7 @@ type query struct {
 	held        bool
 	role        httpd.Role
 	rank        uint64
-	claim       []byte
+	claim, slip []byte
 	heights     []uint64
 }
 
@@ -37,10 +37,12 @@ const (
 	changesParameter
 	briefParameter
 	claimParameter
+	slipParameter
 	roleParameter
 	heldParameter
 	heightsParameter
 	rankParameter
+	sealsParameter
 	binaryParameter     // for the routes that have two forms
 	uncheckedParameters // the handler deals with any query itself
 )
@@ -49,7 +51,7 @@ var parameterNames = map[string]parameters{
 	"brief": briefParameter,
 	"wait":  waitParameter, "from": fromParameter, "count": countParameter, "at": atParameter, "changes": changesParameter,
 	"claim": claimParameter, "role": roleParameter, "held": heldParameter, "heights": heightsParameter,
-	"rank": rankParameter, "binary": binaryParameter,
+	"rank": rankParameter, "seals": sealsParameter, "binary": binaryParameter, "slip": slipParameter,
 }
 
 // parseQuery refuses what is not allowed, so that nobody can walk past a cache
@@ -78,10 +80,12 @@ func parseQuery(text []byte, allowed parameters) (q query, err error) {
 			q.changes, err = true, wantTrue("changes", value)
 		case heldParameter:
 			q.held, err = true, wantTrue("held", value)
-		case binaryParameter:
-			err = wantTrue("binary", value)
+		case binaryParameter, sealsParameter:
+			err = wantTrue(string(name), value)
 		case claimParameter:
 			q.claim, err = parseHex("claim", value)
+		case slipParameter:
+			q.slip, err = parseHex("slip", value)
 		case heightsParameter:
 			q.heights, err = parseHeights(value)
 		case roleParameter:

@@ -40,6 +40,7 @@ const (
 // A source is an upstream, with what the operator was last told about it.
 type source struct {
 	*upstream.Server
+	sponsoring
 	warned  atomic.Int64   // Unix time
 	gave    atomic.Uint64  // the last true round that it has given, first or not
 	told    atomic.Bool    // it has told its newest round since the start

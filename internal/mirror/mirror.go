@@ -39,6 +39,7 @@ import (
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/phases"
 	"tallyglass.example/tallyglass/internal/pool"
+	"tallyglass.example/tallyglass/internal/slips"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/delay"
@@ -62,10 +63,11 @@ type Config struct {
 	End        End            // of a retired chain
 	Chain      *spec.Chain    // fetched, if nil and not in Dir
 	KeepShares time.Duration  // how far back; 0 is for ever
-	Organisers []spec.Hash    // whose claims are served first
+	Organisers []spec.Hash    // whose claims and slips are served first
 	Proxies    []netip.Prefix // that are trusted to name their readers
 	Limits     api.Limits
 	Leases     Leases
+	Keeper     string // the socket of the keeper that takes caught-up streams
 	TLS        *tls.Config
 	Log        *slog.Logger
 	Registry   prometheus.Registerer
@@ -77,6 +79,7 @@ type mirror struct {
 	Config
 	store   *store.Store
 	pool    *pool.Pool
+	desk    *slips.Desk // none if the chain is retired
 	fetcher *fetch.Fetcher
 	metrics *metrics
 	notes   *phases.Notes
@@ -201,7 +204,7 @@ func (m *mirror) run(stop context.Context) error {
 	sources := map[*upstream.Server]*source{}
 	var ordered []*source
 	for _, server := range m.Upstreams {
-		sources[server] = &source{Server: server, objects: rate.Sometimes{Interval: remindEvery}}
+		sources[server] = &source{Server: server, sponsoring: newSponsoring(), objects: rate.Sometimes{Interval: remindEvery}}
 		ordered = append(ordered, sources[server])
 	}
 	m.untried.Store(int64(len(ordered)))
@@ -227,6 +230,7 @@ func (m *mirror) run(stop context.Context) error {
 			}
 		},
 	})
+	m.openDesk(ctx, ordered)
 	serving, stopServing := context.WithCancel(ctx)
 	defer context.AfterFunc(stop, stopServing)()
 	group.Go(func() error {
@@ -284,7 +288,10 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 		c.Past = m.past
 	}
 	if !m.retired() {
-		c.NewsAge, c.Proved, c.KeepsUp = m.newsAge, m.newest.Load, m.keepsUp
+		c.NewsAge, c.Proved, c.KeepsUp, c.Postmark = m.newsAge, m.newest.Load, m.keepsUp, m.desk.Postmark
+	}
+	if m.Keeper != "" {
+		defer park(ctx, m.Keeper, &c)()
 	}
 	return m.Leases.serveWith(ctx, c)
 }

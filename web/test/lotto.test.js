@@ -6,6 +6,7 @@ import { Client } from "../../js/dist/index.js";
 import { codeText } from "../../js/dist/registry/code.js";
 import { Batch } from "../../js/dist/ticket/batch.js";
 import { Checker, makeSeries, parseCode, signSeries } from "../../js/dist/ticket/index.js";
+import { Office } from "../../js/dist/ticket/office.js";
 import { makeTicketPlan } from "../../js/dist/ticket/ticket.js";
 import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
 import {
@@ -78,6 +79,7 @@ function testsIn(brand, start) {
       const [plan, key] = [draw.parsePlan(await saved(page, "announced.json")), await saved(page, ".key")];
       assert.equal(await page.inputValue("[id^=announced-id]"), draw.drawId(plan));
       assert.equal(draw.Organiser.load(key).key, plan.registration.organiser);
+      await sees(page, "#announced", "The chain holds this ID");
       await look(page, "announced-phone");
       await page.reload();
       await page.click("[id^=bets-]");
@@ -147,6 +149,67 @@ function testsIn(brand, start) {
       await sees(page, ".hits", `${bets[winner]} is on the list, and has 2 of 2 numbers right`);
     });
 
+    test("shows an announced 6/49 as fair with nobody's word, and judges a ticket of several lines", async (t) => {
+      const [organiser, { chain }] = [draw.Organiser.generate(), client];
+      const closes = new Date(60_000 * Math.ceil((Date.now() + 25_000) / 60_000));
+      const terms = { method: "drums", drums: [{ count: 2, min: 1, max: 4, distinct: true }], closes };
+      terms.lotto = { bonus: 1, system: 4, stakes: true, lines: true, prizes: ["2", "1+B"] };
+      const bets = new draw.List(["T1 1 2 3 4 x5", "T2 1 2 3 4 x1", "T1 4 3 2 1 x2"]);
+      const [plan, bare] = [draw.minutesAhead(chain, closes), 0].map((ahead) =>
+        organiser.plan(chain, { ...terms, ahead, bets }),
+      );
+      await client.register(organiser.announce(plan));
+      await client.wait(client.roundAt(+closes + 12_000));
+      const [stamp] = await Promise.all([plan, bare].map((plan) => client.register(organiser.sign(plan))));
+      const page = await open(t, browser, `${url}/d/${draw.drawId(bare)}`, { hadId: false });
+      await sees(page, "#verdict .warn", "not shown to be fair");
+      await page.goto(`${url}/d/${draw.drawId(plan)}`);
+      await sees(page, "#verdict .good", "This draw checks out");
+      await sees(page, "#outcome", /Bonus, from drum 1.*The chain held this ID by/s);
+      const proofs = [0, 2].map((at) => JSON.stringify(draw.proveEntry(plan, bets, bets.nameAt(at))));
+      await drop(page, { "ticket.json": proofs.join("\n") });
+      await sees(page, "#outcome", /x5 is on the list.*prize for 1\+B with 2 combinations, with a stake of 10/);
+      await sees(page, "#outcome", /x2 is on the list.*prize for 1\+B with 2 combinations, with a stake of 4/);
+
+      const announcement = await draw.findAnnouncement(client, stamp);
+      const receipt = draw.run(chain, plan, await client.wait(stamp.round), bets, { stamp, announcement });
+      const offline = await open(t, browser, url, { hadId: false });
+      await drop(offline, {
+        "receipt.json": JSON.stringify(receipt),
+        "bets.txt": [...bets].map(({ name }) => name).join("\n"),
+      });
+      await offline.fill("#published", draw.drawId(plan));
+      await sees(offline, "#verdict .good", "This draw checks out");
+      await sees(offline, ".classes", "Prize for 23 combinations, with a stake of 8");
+    });
+
+    test("names a manifest's ballots only by its plan, and finds a batch among them", async (t) => {
+      const [organiser, file] = [draw.Organiser.generate(), "name,weight\nNorth 1,9000000\nSouth 1,2\n"];
+      const strata = [
+        { name: "North", count: 3 },
+        { name: "South", count: 2 },
+      ];
+      const plan = organiser.plan(client.chain, {
+        method: "sample",
+        strata,
+        entrants: new draw.List(file, "csv"),
+        closes: lastMinute(),
+      });
+      await client.register(organiser.sign(plan));
+      const page = await visit(t, `${url}/d/${draw.drawId(plan)}`);
+      await drop(page, { "manifest.csv": file });
+      await sees(page, "#verdict .warn", "only its plan or its receipt names");
+      await drop(page, { "plan.json": JSON.stringify(plan) });
+      await sees(page, "#verdict .good", "This draw checks out");
+      await sees(
+        page,
+        "#outcome",
+        /North 1 #\d+.*South 1 #[12].*9,000,002 items in 2 rows \(3 from “North”, 2 from “South”\)/s,
+      );
+      await enter(page, "#entrant", "South 1");
+      await sees(page, ".hits", "was drawn 2 times, as numbers 4 and 5");
+    });
+
     test("registers a series, and leads from one of its draws to the next", async (t) => {
       const page = await visit(t, url);
       await page.click("#start-lotto");
@@ -175,6 +238,37 @@ function testsIn(brand, start) {
       await look(page, "series-phone");
       await drop(page, { "keno-plan.json": first });
       await sees(page, "#files", "Ticket, checked");
+    });
+
+    test("checks a postmarked ticket from its file, and never calls it registered", async (t) => {
+      const own = await startDevnet("--members=4"); // the other seals its rounds too late for postmarks
+      const mirrors = [own.mirrors[0].url];
+      const seller = await Client.connect(own.chain, mirrors);
+      const office = await Office.open(seller, draw.Organiser.generate(), `${own.dir}/office`);
+      t.after(() => office.close().then(own.stop));
+      const page = await visit(t, mirrors[0]);
+      const shows = (tone, text) => sees(page, `#verdict .${tone}`, text);
+      const dice = { method: "integers", count: 5, range: { min: 1, max: 6 }, postmarked: true };
+      const [ticket, other] = await Promise.all([office.submit(dice), office.submit(dice)]);
+      await enter(page, "#published", ticket.ticket);
+      await shows("warn", "Now add this ticket’s file");
+      await assertNothingIsGreen(page);
+      await drop(page, { "ticket.json": JSON.stringify(ticket) });
+      await shows("good", "This draw checks out");
+      const { result } = await office.result(ticket.ticket);
+      await sees(page, ".numbers", new RegExp(result.integers.join("\\D*")));
+      await sees(page, "#outcome", "postmarked this ticket");
+      assert.doesNotMatch(await page.innerText("#outcome"), /regist/i);
+      const postmark = ticket.slip.postmark.slice(0, -96) + "c0".padEnd(96, "0");
+      for (const [forged, text] of [
+        [{ ...ticket, result: (await office.result(other.ticket)).result }, /is false/],
+        [{ ...ticket, slip: { ...ticket.slip, postmark } }, /not valid|damaged/],
+        [other, /another ticket than this code/],
+      ]) {
+        await removeFiles(page);
+        await drop(page, { "forged.json": JSON.stringify(forged) });
+        await shows("bad", text);
+      }
     });
 
     test("calls a ticket valid, waiting, withheld, void or of another chain", async (t) => {

@@ -8,6 +8,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/pool"
+	"tallyglass.example/tallyglass/internal/slips"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -18,18 +19,21 @@ import (
 // is sent go into the network's next block, unless a later server of that network takes its place.
 // It is late if it is short of CPU, so a test that needs it on time should be in a bubble if it can.
 func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
-	return liveAt(context.Background(), Listen(), network, last)
+	return liveAt(context.Background(), Listen(), network, last, 0)
 }
 
-func liveAt(ctx context.Context, listener net.Listener, network *chaintest.Network, last uint64) (url string, stop func()) {
+// liveAt seals each block so many blocks before its rounds are due.
+func liveAt(
+	ctx context.Context, listener net.Listener, network *chaintest.Network, last, ahead uint64,
+) (url string, stop func()) {
 	chain := network.AtGenesis() // it learns of each handover with its block
 	// On a disk each block would wait for a dozen flushes, and so for whatever else the machine is writing.
 	history := chaintest.Must(store.OpenWindow(chain, Quiet)).Store
 	ctx, cancel := context.WithCancel(ctx)
 	publish := func(until uint64) {
 		for round := history.Head().Round + 1; round <= min(until, last); round++ {
-			if height := network.HeightOf(network.EpochOf(round)); height > history.Head().Sealed {
-				PutSeal(network, history, height)
+			for network.HeightOf(network.EpochOf(round))+ahead > history.Head().Sealed {
+				PutSeal(network, history, history.Head().Sealed+1)
 			}
 			opening := network.Open(round).Proof.Opening
 			select {
@@ -49,7 +53,13 @@ func liveAt(ctx context.Context, listener net.Listener, network *chaintest.Netwo
 		Chain: chain, Store: history, Pool: pool.New(chain, history, nil), Listener: listener, CaughtUp: func() bool { return true },
 		OnReader: func() {}, Status: func() []byte { return nil }, Evidence: func(string) []byte { return nil },
 		TakesClaims: func() bool { return true },
-		Retired:     true, // it seals each block only when its rounds are due, and not a lookahead before
+		Postmark: func(s spec.SignedSlip) (spec.Postmark, error) { // for any numbers, and for a round that is not sealed
+			if time.Until(network.Due(s.Round)) <= network.Period() {
+				return nil, slips.ErrLate
+			}
+			return network.Postmark(s.Slip), nil
+		},
+		Retired: true, // it seals each block only when its rounds are due, and not a lookahead before
 	}
 	network.TakeFrom(c.Pool.Offer)
 	wg.Go(func() { check(api.Serve(ctx, c)) })

@@ -1,7 +1,9 @@
 // DRAWS.md, section 6.
 import { fromHex, hash } from "../bytes.js";
 import type { List } from "./list.js";
+import { ballsOf, takeBonus } from "./lotto.js";
 import type { Range, Rules } from "./plan.js";
+import { stratified } from "./strata.js";
 import { Stream } from "./stream.js";
 
 /** A first-round match. null is a bye. */
@@ -17,12 +19,16 @@ export interface Result {
   readonly integers?: readonly number[];
   /** Each drum's integers, in the order drawn. */
   readonly drums?: readonly (readonly number[])[];
+  /** The first drum's bonus balls. */
+  readonly bonus?: readonly number[];
 }
 
-/** As much of a result as needs no list. It is empty if the entrants have weights. */
+/** As much of a result as needs no list. It is empty if the entrants have weights or strata. */
 export interface Outcome {
   /** Each drum's numbers. A draw of integers has one drum. */
   readonly numbers?: readonly (readonly number[])[];
+  /** The first drum's bonus balls. */
+  readonly bonus?: readonly number[];
   /** Places on the list, from 0, in the order drawn. For a bracket, they are the unseeded in order of rank. */
   readonly positions?: readonly number[];
   /** The draw goes on beyond these. */
@@ -30,7 +36,7 @@ export interface Outcome {
 }
 
 /** What the methods need of a list. */
-type Entries = Pick<List, "count" | "weight" | "nameAt" | "weightAt">;
+export type Entries = Pick<List, "count" | "weight" | "nameAt" | "weightAt">;
 
 export const seedOf = (planHash: string, randomness: string) => hash("draw", fromHex(planHash), fromHex(randomness));
 
@@ -42,8 +48,8 @@ export function resultOf(rules: Rules, planHash: string, randomness: string, lis
 /** The first `most` of a draw, at a cost that does not grow with the list. */
 export function outcomeOf(rules: Rules, planHash: string, randomness: string, most: number): Outcome {
   const stream = new Stream(seedOf(planHash, randomness));
-  const { method, count = 0, alternates = 0, seeds = 0, range, entrants } = rules;
-  const drums = range ? [{ count, ...range }] : rules.drums;
+  const { method, count = 0, alternates = 0, seeds = 0, entrants } = rules;
+  const drums = ballsOf(rules);
   if (drums) {
     let left = most;
     const numbers: number[][] = [];
@@ -51,10 +57,10 @@ export function outcomeOf(rules: Rules, planHash: string, randomness: string, mo
       if (left > 0) numbers.push(integers(stream, Math.min(drum.count, left), drum));
       left -= drum.count;
     }
-    return { numbers, ...(left < 0 && { more: true }) };
+    return { numbers, ...takeBonus(rules, numbers), ...(left < 0 && { more: true }) };
   }
   const { count: n, weight } = entrants!;
-  if (weight > n) return {};
+  if (weight > n || rules.stratified) return {};
   const total = method === "winners" ? Math.min(count + alternates, n) : count || n - seeds;
   const shown = Math.min(total, most);
   let positions: number[];
@@ -78,11 +84,15 @@ function withOneTicketEach(stream: Stream, count: number, n: number): number[] {
 /** It takes nothing from the stream but below, so a test can walk every sequence of choices and count. */
 export function applyMethod(plan: Rules, stream: Stream, list: Entries | undefined, extra: number): Result {
   const { count = 0, alternates = 0, seeds = 0 } = plan;
-  if (plan.drums) return { drums: plan.drums.map((drum) => integers(stream, drum.count, drum)) };
+  if (plan.drums) {
+    const drums = ballsOf(plan)!.map((drum) => integers(stream, drum.count, drum));
+    return { drums, ...takeBonus(plan, drums) };
+  }
   if (plan.range || !list) return { integers: integers(stream, count, plan.range!) };
   const named = (positions: number[]) => positions.map((position) => list.nameAt(position));
   switch (plan.method) {
     case "sample":
+      if (plan.strata) return { sample: stratified(plan, stream, list, extra) };
       if (plan.replacement || list.weight > list.count) {
         return { sample: named(byWeight(stream, list, count + extra, plan.replacement)) };
       }

@@ -5,9 +5,12 @@ import { check, malformed } from "../errors.js";
 import { array, boolean, type Document, hex, int, object, parse, quote, type Shape, signed, string } from "../json.js";
 import { readClaim } from "../registry/claim.js";
 import { MINUTE } from "../registry/id.js";
+import { labelOf } from "./label.js";
 import { checkLayout, type Layout } from "./layout.js";
 import type { List } from "./list.js";
+import { ballsOf, checkLotto, lottoOptions, type LottoRules } from "./lotto.js";
 import { encodeNumbers } from "./numbers.js";
+import { checkStrata, sizeOf, strataOptions, type Stratum, urnsOf } from "./strata.js";
 import { MAX, MAX_ENTRANTS, str, unprintable } from "./text.js";
 
 /** What is to be drawn, and from how many. A claim says this much, and no more. */
@@ -22,12 +25,18 @@ export interface Rules {
   readonly entrants?: Pick<Summary, "count" | "weight" | "root">;
   readonly range?: Range;
   readonly drums?: readonly Drum[];
+  /** A claim has all of it but the prizes. */
+  readonly lotto?: LottoRules;
+  /** In place of a sample's count. */
+  readonly strata?: readonly Stratum[];
+  /** A claim has this in place of the strata, and their sum as its count. Only the plan can then give the result. */
+  readonly stratified?: true;
   /** Whether a sample may have an entrant more than once. */
   readonly replacement?: boolean;
 }
 
 /** What is to be drawn, from whom, and when. It has a registration, or else a round and its due time. */
-export interface Plan extends Rules {
+export interface Plan extends Omit<Rules, "stratified"> {
   readonly version: number;
   readonly title: string;
   readonly chain: string;
@@ -45,6 +54,8 @@ export interface Registration {
   readonly salt: string;
   readonly closes: string;
   readonly wait: number;
+  /** How many minutes before the closing time the ID's announcement is, if it has one. */
+  readonly ahead?: number;
 }
 
 /** What binds a list without showing it. */
@@ -94,8 +105,30 @@ export function filled<T>(item: Shape<T>): Shape<readonly T[]> {
   };
 }
 
-const OPTIONAL = ["count", "alternates", "seeds", "extensions", "entrants", "range", "drums", "replacement"] as const;
+const OPTIONAL = [
+  "count",
+  "alternates",
+  "seeds",
+  "extensions",
+  "entrants",
+  "range",
+  "drums",
+  "lotto",
+  "replacement",
+  "strata",
+] as const;
 type Optional = (typeof OPTIONAL)[number];
+
+const lottoFields = object<LottoRules>(
+  { bonus: nonZero, system: nonZero, stakes: given(boolean), lines: given(boolean), prizes: filled(string) },
+  ["bonus", "system", "stakes", "lines", "prizes"],
+);
+
+const lottoShape: Shape<LottoRules> = (value, where) => {
+  const lotto = lottoFields(value, where);
+  if (Object.keys(lotto).length === 0) throw malformed(`${where} must be left out when it is empty`);
+  return lotto;
+};
 
 export const planShape = object<Plan>(
   {
@@ -126,20 +159,29 @@ export const planShape = object<Plan>(
     ),
     range: object<Range>({ min: signed, max: signed, distinct: boolean }),
     drums: filled(object<Drum>({ count: int, min: signed, max: signed, distinct: boolean })),
+    lotto: lottoShape,
+    strata: filled(object<Stratum>({ name: string, count: int })),
     replacement: given(boolean),
-    registration: object<Registration>({ organiser: hex(32), name: string, salt: hex(32), closes: string, wait: int }),
+    registration: object<Registration>(
+      { organiser: hex(32), name: string, salt: hex(32), closes: string, wait: int, ahead: nonZero },
+      ["ahead"],
+    ),
   },
   [...OPTIONAL, "round", "due", "registration"],
 );
 
-const METHODS = new Map<string, { needs: Optional[]; may?: Optional[] }>([
+type Fields = { needs: Optional[]; may?: Optional[] };
+
+const METHODS = new Map<string, Fields>([
   ["winners", { needs: ["entrants", "count"], may: ["alternates"] }],
   ["sample", { needs: ["entrants", "count"], may: ["extensions", "replacement"] }],
   ["shuffle", { needs: ["entrants"] }],
   ["bracket", { needs: ["entrants"], may: ["seeds"] }],
   ["integers", { needs: ["range", "count"] }],
-  ["drums", { needs: ["drums"] }],
+  ["drums", { needs: ["drums"], may: ["lotto"] }],
 ]);
+
+const WITH_STRATA: Fields = { needs: ["entrants", "strata"], may: ["extensions", "replacement"] };
 
 const isTime = (text: string) => /^\d{4}-/.test(text) && new Date(text).toJSON() === text;
 
@@ -165,17 +207,18 @@ export function checkPlan(plan: Plan): void {
   check(isTime(due), "the plan's due time is not written as a round's");
 }
 
-function checkRegistration({ name, closes, wait }: Registration): void {
+function checkRegistration({ name, closes, wait, ahead = 0 }: Registration): void {
   const fault = unprintable(name);
   check(!fault, `the draw's name ${fault}`);
   const closing = Date.parse(closes);
   check(isTime(closes) && closing >= 0 && closing % MINUTE === 0, "a closing time is a whole minute, from 1970 on");
   check(wait < 2 ** 32, "the wait is too long");
+  check(ahead < 2 ** 21 && ahead <= closing / MINUTE, "an ID is announced less than four years before it closes");
 }
 
 export function checkRules(rules: Rules, { registered }: { registered: boolean }): void {
-  const { method, count = 0, alternates = 0, seeds = 0, extensions = [], entrants, range, drums = [] } = rules;
-  const fields = METHODS.get(method);
+  const { method, alternates = 0, seeds = 0, extensions = [], entrants, range, drums = [], strata } = rules;
+  const [count, fields] = [sizeOf(rules), strata && method === "sample" ? WITH_STRATA : METHODS.get(method)];
   check(fields, `the method ${quote(method)} is unknown`);
   const may = [...(fields.may ?? []), ...(registered && drawsNumbers(rules) ? ["entrants"] : [])];
   for (const field of OPTIONAL) {
@@ -184,7 +227,10 @@ export function checkRules(rules: Rules, { registered }: { registered: boolean }
   }
   if (entrants) {
     const { count: n, weight } = entrants;
-    const [most, source] = rules.replacement ? [1_000_000, "with replacement"] : [n, `from ${n} entrants`];
+    const items = strata ? Math.min(weight, 1_000_000) : n;
+    const whence = strata ? `from ${weight} items, with strata` : `from ${n} entrants`;
+    const [most, source] = rules.replacement ? [1_000_000, "with replacement"] : [items, whence];
+    if (strata) checkStrata(strata, weight);
     check(n >= 1 && n <= MAX_ENTRANTS && n <= weight && weight <= MAX, "no list has the plan's count and weight");
     check(method === "winners" || method === "sample" || weight === n, `the method ${method} takes no weights`);
     // An ID may be announced before any ticket is sold, so its raffle draws as many as there are.
@@ -199,6 +245,9 @@ export function checkRules(rules: Rules, { registered }: { registered: boolean }
     }
   }
   checkDrums(range ? [{ count, ...range }] : drums);
+  if (!rules.lotto) return;
+  checkLotto(drums, rules.lotto);
+  checkDrums(ballsOf(rules)!);
 }
 
 function checkDrums(drums: readonly Drum[]): void {
@@ -224,11 +273,12 @@ export function parsePlan(document: Document): Plan {
 export function claimBytes(plan: Plan): Uint8Array {
   const { registration, entrants } = plan;
   check(registration, "a plan with no registration has no claim and no ID");
-  const { organiser, name, salt, closes, wait } = registration;
-  const label = hash("draw-label", fromHex(salt), str(name), str(plan.title));
+  const { organiser, closes, wait } = registration;
+  const label = labelOf(plan);
   const terms = [fromHex(organiser), u32(Date.parse(closes) / MINUTE), u32(wait), label, encodeNumbers(plan)];
   if (!entrants) return concat(...terms, new Uint8Array(32 + 32 + 4 + 8));
-  return concat(...terms, fromHex(entrants.root), layoutHash(entrants), u32(entrants.count), u64(entrants.weight));
+  const weight = entrants.weight + +!!plan.strata;
+  return concat(...terms, fromHex(entrants.root), layoutHash(entrants), u32(entrants.count), u64(weight));
 }
 
 export const layoutHash = (layout: Layout) => hash("draw-layout", str(layout.format), ...layoutOptions(layout).flat());
@@ -268,11 +318,13 @@ function layoutOptions(layout: Layout): Uint8Array[][] {
 }
 
 /** The fields that count towards the hash only if a plan has them. */
-function optionsOf({ entrants, replacement, drums = [] }: Plan): Uint8Array[][] {
+function optionsOf({ entrants, replacement, drums = [], lotto, strata }: Plan): Uint8Array[][] {
   return [
     ...(entrants ? layoutOptions(entrants) : []),
     replacement ? [str("replacement")] : [],
     ...drums.map((drum) => [str("drum"), u64(drum.count), ...rangeBytes(drum)]),
+    lotto ? lottoOptions(lotto) : [],
+    strataOptions(strata),
   ];
 }
 
@@ -280,10 +332,17 @@ function optionsOf({ entrants, replacement, drums = [] }: Plan): Uint8Array[][] 
 export type Draw = { title?: string } & (
   | { method: "winners"; entrants: List; count: number; alternates?: number }
   | { method: "sample"; entrants: List; count: number; extensions?: readonly number[]; replacement?: boolean }
+  | {
+      method: "sample";
+      entrants: List;
+      strata: readonly Stratum[];
+      extensions?: readonly number[];
+      replacement?: boolean;
+    }
   | { method: "shuffle"; entrants: List }
   | { method: "bracket"; entrants: List; seeds?: number }
   | { method: "integers"; count: number; range: { min: number; max: number; distinct?: boolean }; bets?: List }
-  | { method: "drums"; drums: readonly Drum[]; bets?: List }
+  | { method: "drums"; drums: readonly Drum[]; lotto?: LottoRules; bets?: List }
 );
 
 /** Leaves out the fields that a plan never writes: those that are 0, false or empty. */
@@ -291,8 +350,9 @@ export const withoutDefaults = (fields: object): object =>
   Object.fromEntries(Object.entries(fields).filter(([, value]) => ![0, false].includes(value) && value?.length !== 0));
 
 export function makePlan(chain: Chain, draw: Draw, when: Pick<Plan, "round" | "due" | "registration">): Plan {
-  type Choices = Draw & { entrants?: List; bets?: List; range?: Range };
-  const { title = "", bets, entrants = bets, range, ...numbers } = draw as Choices;
+  type Choices = Draw & { entrants?: List; bets?: List; range?: Range; lotto?: LottoRules };
+  const { title = "", bets, entrants = bets, range, lotto = {}, ...numbers } = draw as Choices;
+  const game = withoutDefaults(lotto);
   const plan = {
     ...withoutDefaults(numbers),
     version: 1,
@@ -300,9 +360,12 @@ export function makePlan(chain: Chain, draw: Draw, when: Pick<Plan, "round" | "d
     chain: chain.hash,
     entrants: entrants && { ...entrants.layout, count: entrants.count, weight: entrants.weight, root: entrants.root },
     range: range && { ...range, distinct: range.distinct ?? false },
+    lotto: Object.values(game).some(Boolean) ? game : undefined,
     ...when,
   };
-  return parsePlan(JSON.stringify(plan));
+  const made = parsePlan(JSON.stringify(plan));
+  if (made.strata) urnsOf(made, entrants!); // which refuses a list that does not fit them
+  return made;
 }
 
 /**

@@ -1,8 +1,8 @@
 // Finding entrants on a verified list, and in its result.
 import * as draw from "../../../js/src/draw/index.js";
 import { drawsNumbers } from "../../../js/src/draw/plan.js";
-import { type PrizeClass, ticketOf } from "../../../js/src/importer/index.js";
-import { countClasses, judgeOf } from "./bets.js";
+import { ticketOf, type Win } from "../../../js/src/importer/index.js";
+import { judgeOf, tallyOf } from "./bets.js";
 import { entryAt, type Report, verified } from "./report.js";
 
 /** One place in a result. A sample with replacement can give an entrant several. */
@@ -18,20 +18,26 @@ export interface Hit extends draw.Entrant {
   /** Where the result has them. It is left out while that is not known. */
   places?: Place[];
   /** How well a bet did, once that is known. */
-  prize?: PrizeClass;
+  wins?: Win[];
 }
 
 export type Hits = { hits: Hit[]; others: number };
 
 const MOST_HITS = 5;
 
+/** A sample with strata names single items, such as "North #17", if its entrants have several. */
+function entrantIn(drawn: string, rules?: draw.Rules): string {
+  const isNumbered = rules?.strata && rules.entrants!.weight > rules.entrants!.count;
+  return isNumbered ? drawn.slice(0, drawn.lastIndexOf(" #")) : drawn;
+}
+
 /** `listedAs` is what the result calls the entrant. */
-function placesOf(listedAs: string): Place[] | undefined {
+function placesOf(listedAs: string, rules?: draw.Rules): Place[] | undefined {
   const { result, partial } = verified;
   if (!result) return undefined;
   const places: Place[] = [];
   for (const part of ["winners", "alternates", "sample", "order"] as const) {
-    result[part]?.forEach((name, i) => name === listedAs && places.push({ part, place: i + 1 }));
+    result[part]?.forEach((name, i) => entrantIn(name, rules) === listedAs && places.push({ part, place: i + 1 }));
   }
   result.bracket?.forEach((match, i) => {
     if (match.includes(listedAs))
@@ -43,10 +49,10 @@ function placesOf(listedAs: string): Place[] | undefined {
 /** Says how the bets and each holder of a proof of entry fared. With replacement, the start of a result cannot show all their places. */
 export function placeEntrants(report: Report): void {
   const { entrants = [], unnamed, rules } = report;
-  report.classes = countClasses(rules!);
-  for (const entrant of entrants) entrant.prize = judgeOf(rules!)?.(entrant.name);
+  report.tally = tallyOf(rules!);
+  for (const entrant of entrants) entrant.wins = judgeOf(rules!)?.(entrant.name);
   if (verified.partial && rules!.replacement) return;
-  for (const entrant of entrants) entrant.places = placesOf(unnamed ? entryAt(entrant.position) : entrant.name);
+  for (const entrant of entrants) entrant.places = placesOf(unnamed ? entryAt(entrant.position) : entrant.name, rules);
 }
 
 const APOSTROPHES = /['’‘ʼ´`]/g;
@@ -81,8 +87,9 @@ function searchBets(list: draw.List, text: string, rules: draw.Rules): Hits {
   const [ticket, judge, hits] = [text.toLowerCase(), judgeOf(rules), [] as Hit[]];
   for (const bet of list)
     if (bet.name === text || ticketOf(bet.name).toLowerCase() === ticket)
-      hits.push({ ...bet, prize: judge?.(bet.name) });
-  return { hits: hits.slice(0, MOST_HITS), others: Math.max(0, hits.length - MOST_HITS) };
+      hits.push({ ...bet, wins: judge?.(bet.name) });
+  const most = rules.lotto?.lines ? hits.length : MOST_HITS; // each line of a ticket may have won
+  return { hits: hits.slice(0, most), others: Math.max(0, hits.length - most) };
 }
 
 /** The entrants who have each word of a text in their names. The closest come first, and then those who were drawn. */
@@ -91,7 +98,11 @@ export function search(text: string, rules: draw.Rules, unnamed = false): Hits {
   if (!list) return searchProofs(proofs!, text, unnamed);
   if (drawsNumbers(rules)) return searchBets(list, text, rules);
   const [whole, words] = [fold(text), text.split(/[\s,]+/).map(fold)];
-  const drawn = new Set([result?.winners ?? [], result?.alternates ?? [], result?.sample ?? []].flat());
+  const drawn = new Set(
+    [result?.winners ?? [], result?.alternates ?? [], result?.sample ?? []]
+      .flat()
+      .map((name) => entrantIn(name, rules)),
+  );
   const byRank: draw.Entrant[][] = [[], [], [], []];
   let count = 0;
   for (const entrant of list) {
@@ -103,7 +114,7 @@ export function search(text: string, rules: draw.Rules, unnamed = false): Hits {
   }
   const found = byRank.flat().slice(0, MOST_HITS);
   return {
-    hits: found.map((hit) => ({ ...hit, places: placesOf(hit.name) })),
+    hits: found.map((hit) => ({ ...hit, places: placesOf(hit.name, rules) })),
     others: count - found.length,
   };
 }
