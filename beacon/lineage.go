@@ -53,6 +53,25 @@ func (c *Chain) VerifyLineage(data []byte) error {
 	return err
 }
 
+// RecallLineage is [Chain.VerifyLineage] by hashes alone, in a thirtieth of the time. It checks no certificate, so give
+// it only what [Chain.Lineage] returned, and what nobody else can have changed since. The client's WithCache does that.
+func (c *Chain) RecallLineage(data []byte) error {
+	l, err := spec.ParseLineage(data)
+	for i := 0; err == nil && i < len(l.Handovers); i++ {
+		err = c.spec.Recall(l.Handovers[i])
+	}
+	return err
+}
+
+// LineageSize returns how many bytes the handovers from one number through another
+// have without their changes. It is 0 unless the chain knows them all.
+func (c *Chain) LineageSize(first, last uint64) (size int) {
+	for number := max(1, first); number <= last && c.spec.Committee(last) != nil; number++ {
+		size += len(c.spec.Committee(number).Handover().Brief().Bytes())
+	}
+	return size
+}
+
 // Lineage returns all the handovers that the chain knows, for [Chain.VerifyLineage]. Save it with
 // [Chain.Info], to check rounds offline, or to start again without forgetting who has retired.
 func (c *Chain) Lineage() []byte {

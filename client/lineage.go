@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -18,8 +19,10 @@ const newsLimit = 2 * timeout
 
 // lineage is a client's watch over the changes of committee.
 type lineage struct {
-	trusted *beacon.Hash // a committee that the true lineage holds
-	given   uint64       // the newest handover that the client has from its caller, and not on a server's word alone
+	trusted  *beacon.Hash  // a committee that the true lineage holds
+	given    uint64        // the newest handover that the client has from its caller, and not on a server's word alone
+	kept     *kept         // or nil
+	recalled atomic.Uint64 // the newest handover that earlier runs have kept
 	// verifying has one place, which servers' pages get in the order in which they came.
 	// So only the first pays for decoding the keys.
 	verifying chan struct{}
@@ -165,11 +168,17 @@ func (c *Client) learnFrom(
 		}
 		if err == nil && len(l.Handovers) > 0 {
 			read.through = a.from + uint64(len(l.Handovers)) - 1
+			if read.through >= l.Total || l.Total == spec.UnknownTotal {
+				c.lineage.keep(chain) // before any answer is let go, since the program may then end
+			}
 		}
 		// This keeps its place meanwhile, so that no answer is let go between the check and its verdict.
 		if conflict, ok := errors.AsType[*spec.ConflictError](err); ok {
 			if trusted, reached := c.lineage.trustedIn(chain); !reached || conflict.Committee < trusted {
 				return errLacksTrusted
+			}
+			if kept := c.lineage.kept; kept != nil {
+				err = fmt.Errorf("%w (earlier runs keep their lineage in %s)", err, kept.path())
 			}
 			c.lineage.stop(&ServerError{redacted(server), err})
 		}
@@ -201,13 +210,14 @@ func newsIn(l *spec.Lineage, known []beacon.Committee) *spec.Lineage {
 
 var errLacksTrusted = fmt.Errorf("%w lineage: it lacks the committee that this client trusts", beacon.ErrInvalid)
 
-// reachTrusted confirms a server's genesis.
+// reachTrusted confirms a server's genesis, by what earlier runs have kept or else by that server's lineage.
 // Each server's answer has a chain of its own, so a false lineage spoils no other.
 func (c *Client) reachTrusted(ctx context.Context, server string, chain *beacon.Chain) error {
 	reached := func() bool {
 		_, ok := c.lineage.trustedIn(chain)
 		return ok
 	}
+	c.lineage.recall(chain)
 	if reached() {
 		return nil
 	}

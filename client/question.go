@@ -180,15 +180,7 @@ func (c *Client) notePage(src *source) (checked func(first, last uint64)) {
 
 // fillsAPage reports whether some of the client's handovers are about as long as every page but the last.
 func (c *Client) fillsAPage(first, last uint64) bool {
-	if first > last || last >= uint64(len(c.chain.Committees())) {
-		return false
-	}
-	own, _ := spec.ParseLineage(c.chain.Lineage())
-	var size int
-	for _, h := range own.Handovers[max(1, first)-1 : last] {
-		size += len(h.Brief().Bytes())
-	}
-	return size >= spec.MaxLineageSize/10
+	return c.chain.LineageSize(first, last) >= spec.MaxLineageSize/10
 }
 
 func (c *Client) newestCommittee() spec.Hash { return spec.Hash(c.chain.NewestCommittee()) }

@@ -85,6 +85,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [A benchmark that can be trusted](trusted-benchmark.md), and what it measured over HTTP
 - [Delivery when the cores are full](full-cores.md)
 - [A relay is a mirror with a window](relay.md)
+- [Scattered reads of old rounds, at a relay and a mirror](scattered-reads.md)
 - [Other languages, by calls to a relay](other-languages.md)
 - [A verifier in Solidity](solidity.md)
 - [Datagram leases at a mirror](leases.md)
@@ -102,6 +103,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Dialling](dialling.md): names, addresses and forgotten connections, in Go and in Node
 - [One hearing in the clients](clients-hearing.md): who must confirm an answer, and which clock says that a client is on time
 - [A lineage that colluders have made long](long-lineages.md) (version 3)
+- [Checking a long lineage in batches, and keeping it](keeping-the-lineage.md)
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
 - [A chain for draws](chain-for-draws.md)

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -71,6 +73,9 @@ func (s *servers) dial(ctx context.Context, options ...client.Option) (*client.C
 	if s.confirmations != 0 || !s.readsRounds {
 		options = append(options, client.WithConfirmations(s.confirmations), logFaults(isUnconfirmed,
 			"waiting for confirmations; name more mirrors with --url, leave dead ones out, or --pin one that you trust"))
+	}
+	if cache, err := os.UserCacheDir(); err == nil {
+		options = append(options, client.WithCache(filepath.Join(cache, "tallyglass")))
 	}
 	c, err := client.Dial(ctx, beacon.Hash(hash), s.urls, options...)
 	if err != nil {

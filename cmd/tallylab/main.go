@@ -47,6 +47,7 @@ func rootCommand() *cobra.Command {
 		biasCommand(),
 		drawsCommand(),
 		loadCommand(),
+		oldReadsCommand(),
 		floorCommand(),
 		clientsCommand(),
 		crowdCommand(), floodCommand(),

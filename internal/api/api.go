@@ -120,6 +120,7 @@ type server struct {
 	info          *httpd.Document
 	page          func() (plain, zipped *httpd.Document)
 	recalls       *httpd.YieldingQueue // a relay's fetches of old records
+	singles       *httpd.YieldingQueue // and of single old rounds and seals
 	caches
 	opener atomic.Pointer[opener] // see [server.compactOpener]
 
@@ -140,6 +141,7 @@ func newServer(c Config) *server {
 		info:          httpd.NewDocument(c.Chain.Info(), typeJSON),
 		page:          sync.OnceValues(c.Page.render),
 		recalls:       httpd.NewYieldingQueue(8*c.Limits.Workers, 1024),
+		singles:       httpd.NewYieldingQueue(96*c.Limits.Workers, 1024),
 		caches:        newCaches(c.Limits),
 	}
 	s.started.Store(new(c.Now()))

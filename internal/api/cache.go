@@ -79,15 +79,19 @@ func (s *server) round(req *request, number uint64) (*rendered, error) {
 	return r, err
 }
 
-func (s *server) fill(slot *roundSlot, number uint64) (r *rendered, err error) {
+func (s *server) fill(slot *roundSlot, number uint64) (*rendered, error) {
+	return s.fillBy(slot, number, s.Store.Round)
+}
+
+func (s *server) fillBy(slot *roundSlot, number uint64, read func(uint64) (*spec.Round, error)) (*rendered, error) {
 	slot.mu.Lock()
 	defer slot.mu.Unlock()
-	r = slot.held.Load()
+	r := slot.held.Load()
 	if s.isCurrent(r, number) {
 		return r, nil
 	}
 	replaced := s.Store.Replaced()
-	round, err := s.Store.Round(number)
+	round, err := read(number)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/httpd"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 )
 
@@ -16,7 +17,14 @@ func (s *server) getSeal(req *request) error {
 		return err
 	}
 	height, binary := s.Chain.HeightOf(epoch), req.wantsBinary()
-	s.recall(req, history.Seals, height, height)
+	if s.isPast(history.Seals, height) {
+		seal, err := s.pastSeal(req, height)
+		if err != nil {
+			return err
+		}
+		render := func() (*httpd.Document, error) { return sealDocument(seal, binary), nil }
+		return s.sendOfBlocks(req, httpd.SharedBody{Kind: "seal", Number: height, Binary: binary, Render: render}, true)
+	}
 	shared := httpd.SharedBody{
 		Kind: "seal", Number: height, Binary: binary,
 		Keep: true,
@@ -78,10 +86,15 @@ func (s *server) renderSeal(epoch uint64, binary bool) (*httpd.Document, error) 
 	seal, err := s.Store.Seal(s.Chain.HeightOf(epoch))
 	if err != nil {
 		return nil, err
-	} else if binary {
-		return httpd.NewDocument(seal.Bytes(), Binary), nil
 	}
-	return httpd.NewDocument(seal.JSON(), typeJSON), nil
+	return sealDocument(seal, binary), nil
+}
+
+func sealDocument(seal *spec.Seal, binary bool) *httpd.Document {
+	if binary {
+		return httpd.NewDocument(seal.Bytes(), Binary)
+	}
+	return httpd.NewDocument(seal.JSON(), typeJSON)
 }
 
 func (s *server) renderShares(epoch uint64, binary bool) (*httpd.Document, error) {

@@ -74,7 +74,7 @@ func (s *server) getHistory(req *request) error {
 	}
 	shared := httpd.SharedBody{Kind: HistoryPath(want), Urgent: run.Empty() || run.First >= urgentFrom, Render: render}
 	queue := req.queue()
-	if run.Len() == 1 && want.Part.Size(s.Chain, run.First) <= smallRecord {
+	if !run.Empty() && int(run.Len())*want.Part.Size(s.Chain, run.First) <= smallRecord {
 		queue = req.queues[costRecord] // so that a repair does not wait behind its own server's download of the past
 	}
 	return req.conn.SendShared(queue, shared, req.caching(false))

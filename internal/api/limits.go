@@ -75,7 +75,7 @@ type queues [costClasses]*httpd.Queue
 
 func newQueues(l Limits) *queues {
 	return &queues{
-		costRecord:     httpd.NewQueue(8*l.Workers, 4096),
+		costRecord:     httpd.NewQueue(max(32, 8*l.Workers), 4096), // so that a lone core keeps the disk busy
 		costTranscript: httpd.NewQueue(l.Workers, 1024),
 		costDraw:       httpd.NewQueue(1, 1024),
 		costSearch:     httpd.NewSlowQueue(l.Searches, registry.Window), // its work is counted in blocks

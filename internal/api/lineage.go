@@ -75,7 +75,7 @@ const fewPins, fewHandovers = 8, 128
 func (s *server) pins(heights []uint64) (pins []spec.Hex) {
 	for _, height := range heights {
 		var pin spec.Hex
-		if seal, err := s.Store.Seal(height); err == nil {
+		if seal, err := s.heldSeal(height); err == nil {
 			pin = append(seal.NextHeader.Bytes(), seal.NextCertificate...)
 		}
 		pins = append(pins, pin)

@@ -33,6 +33,13 @@ func (s *server) getRound(req *request) error {
 	if err != nil {
 		return err
 	}
+	if final && s.isPast(history.Openings, number) {
+		r, err := s.pastRound(req, number)
+		if err == nil {
+			r.send(req, req.wantsBinary(), req.caching(true))
+		}
+		return err
+	}
 	binary, caching := req.wantsBinary(), req.caching(final && s.keepsCertificate(number))+s.storeLine(req)
 	if number <= s.Store.Head().Round {
 		if !final && s.NewsAge != nil && !OnTime(s.Chain, number, s.Now()) {
@@ -72,16 +79,19 @@ func (s *server) sendRound(req *request, number uint64, binary bool, caching str
 	if err := s.roundNotYet(number); err != nil {
 		return err
 	}
-	s.recall(req, history.Openings, number, number)
 	r, err := s.round(req, number)
-	if err != nil {
-		return err
-	} else if binary {
+	if err == nil {
+		r.send(req, binary, caching)
+	}
+	return err
+}
+
+func (r *rendered) send(req *request, binary bool, caching string) {
+	if binary {
 		req.conn.Send(r.binary, caching)
 	} else {
 		req.conn.Send(r.json, caching)
 	}
-	return nil
 }
 
 // resolve returns the round that the path means, which may not exist yet, and

@@ -9,7 +9,8 @@
 // commitments and encrypted shares are holes in its store, which package fetch
 // fills while the mirror serves the rest.
 //
-// A relay is a mirror with no disk. It keeps the last minutes in memory, and fetches the past when asked (past.go).
+// A relay is a mirror with no disk. It keeps the last minutes in memory, and fetches the past when asked
+// (past.go and singles.go).
 package mirror
 
 import (
@@ -160,7 +161,9 @@ func (m *mirror) openRelay(ctx context.Context) error {
 	}
 	window, err := store.OpenWindow(chain, m.Log)
 	m.Chain, m.newest.chain, m.store, m.marks = chain, chain, window.Store, &marks{byURL: map[string]mark{}}
-	m.past = &past{mirror: m, window: window, life: ctx, usedAt: map[uint64]time.Time{}}
+	if err == nil {
+		m.past, err = newPast(ctx, m, window)
+	}
 	return err
 }
 

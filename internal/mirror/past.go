@@ -11,16 +11,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 const (
-	// relayBytes bounds the records that a relay keeps. At 120 members that is a week of rounds.
+	// relayBytes bounds the tiles that a relay keeps, and apart from them its single blocks.
+	// At 120 members either is a week of rounds.
 	relayBytes = 64 << 20
 	// recallsAtOnce is how many tiles one request may have fetched side by side.
 	recallsAtOnce = 8
@@ -35,9 +38,22 @@ type past struct {
 	quick   atomic.Int64 // the upstream that last gave a full answer
 	anchors anchors
 
+	blocks            *lru.TwoQueueCache[uint64, *block] // by height, for singles.go
+	readers           atomic.Int64                       // of single rounds and seals, while they wait
+	certificateChecks gatherer[spec.Epoch]
+	openingChecks     gatherer[*openingCheck]
+
 	mu     sync.Mutex
 	usedAt map[uint64]time.Time // by tile
 	edge   uint64               // the first recent tile, when the window last forgot any
+}
+
+func newPast(life context.Context, m *mirror, window store.Window) (*past, error) {
+	const overhead = 1 << 10
+	each := m.Chain.SealSizeAt(1) + m.Chain.EpochsPerBlock*spec.HeaderSize +
+		int(m.Chain.RoundsThrough(1))*len(spec.Opening{}) + overhead
+	blocks, err := lru.New2Q[uint64, *block](max(2, int(cmp.Or(m.RelayBytes, relayBytes))/each))
+	return &past{mirror: m, window: window, life: life, blocks: blocks, usedAt: map[uint64]time.Time{}}, err
 }
 
 // tiles returns those that some records lie in, but for the recent ones, which a relay fetches unasked.

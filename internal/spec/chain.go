@@ -3,6 +3,7 @@ package spec
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -18,14 +19,14 @@ import (
 type Chain struct {
 	Genesis
 	hash       Hash
-	committees atomic.Pointer[[]*Committee] // by number; replaced under mu, and never changed
+	committees atomic.Pointer[[]*Committee] // by number; replaced under mu, and changed only beyond its end
 
 	firstScheme func() *dealing.Scheme
 	schemes     [16]atomic.Pointer[dealing.Scheme] // of later committees, by number
 
 	mu        sync.Mutex
-	accepted  uint64              // the epoch after the latest whose certificate has passed
-	certified [64]Hash            // recent good (header, certificate) pairs, by epoch
+	accepted  uint64 // the epoch after the latest whose certificate has passed
+	certified passed
 	prepared  [32]*preparedRound  // by round
 	proved    map[Hash]bool       // recent members whose keys and proofs were good
 	owners    map[string]keyOwner // of every key that the lineage has ever held
@@ -53,7 +54,7 @@ func (c *Chain) AtGenesis() *Chain {
 func (c *Chain) Hash() Hash { return c.hash }
 
 // Committees returns the known committees, by number. The caller must not change the list.
-func (c *Chain) Committees() []*Committee { return *c.committees.Load() }
+func (c *Chain) Committees() []*Committee { return slices.Clip(*c.committees.Load()) }
 
 // Committee returns the committee with a number, or nil if it is not known.
 func (c *Chain) Committee(number uint64) *Committee {

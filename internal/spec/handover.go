@@ -256,10 +256,11 @@ func (c *Chain) Add(next *Committee) error {
 	if err := c.checkConflict(next); err != nil {
 		return err
 	}
-	committees := slices.Clone(c.Committees())
+	committees := *c.committees.Load()
 	if next.Number == uint64(len(committees)) {
 		committees = append(committees, next)
 	} else if next.Detailed() && !committees[next.Number].Detailed() {
+		committees = slices.Clone(committees)
 		committees[next.Number] = next
 	}
 	c.noteOwners(next)

@@ -99,9 +99,9 @@ func (c *Committee) CheckCertificate(h Header, cert Certificate) error {
 		return malformed("certificate", "wrong length")
 	}
 	memory := c.chain
-	pair, slot := cert.Pin(h.Hash()), &memory.certified[h.Epoch%uint64(len(memory.certified))]
+	pair := cert.Pin(h.Hash())
 	memory.mu.Lock()
-	known := *slot == pair
+	known := memory.certified.has(pair)
 	memory.mu.Unlock()
 	if known {
 		return nil
@@ -110,7 +110,7 @@ func (c *Committee) CheckCertificate(h Header, cert Certificate) error {
 		return invalid("certificate", err)
 	}
 	memory.mu.Lock()
-	*slot = pair
+	memory.certified.add(pair)
 	memory.mu.Unlock()
 	return nil
 }

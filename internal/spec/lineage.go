@@ -1,6 +1,8 @@
 package spec
 
 import (
+	"bytes"
+	"encoding/hex"
 	"errors"
 	"math"
 )
@@ -41,10 +43,37 @@ func (l *Lineage) JSON() []byte {
 	if l.Total != UnknownTotal {
 		doc.Total = &l.Total
 	}
-	for _, h := range l.Handovers {
-		doc.Handovers = append(doc.Handovers, h.Bytes())
+	b := []byte(lineageStart)
+	for i, h := range l.Handovers {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = append(hex.AppendEncode(append(b, '"'), h.Bytes()), '"')
 	}
-	return render(doc)
+	return append(b, render(doc)[len(lineageStart):]...)
+}
+
+// lineageStart is how every server begins an answer. The handovers that follow are megabytes
+// of digits, on which the JSON library would spend as long as their certificates take.
+const lineageStart = `{"handovers":[`
+
+// cutHandovers decodes the handovers of an answer in the form that [Lineage.JSON] gives, and returns the answer without
+// them. It cuts nothing from any other form.
+func cutHandovers(data []byte) (handovers []Hex, rest []byte) {
+	rest, ok := bytes.CutPrefix(data, []byte(lineageStart+`"`))
+	for ok && len(handovers) < maxValues {
+		digits, after, _ := bytes.Cut(rest, []byte(`"`))
+		h, err := hex.AppendDecode(nil, digits)
+		if err != nil || !bytes.Equal(hex.AppendEncode(nil, h), digits) {
+			break
+		}
+		handovers = append(handovers, h)
+		if bytes.HasPrefix(after, []byte("]")) {
+			return handovers, append([]byte(lineageStart), after...)
+		}
+		rest, ok = bytes.CutPrefix(after, []byte(`,"`))
+	}
+	return nil, data
 }
 
 // LineageJSON returns the answer that begins at a handover's number.
@@ -69,7 +98,8 @@ func (c *Chain) LineagePage(from uint64, withChanges bool) *Lineage {
 // ParseLineage decodes an answer. Nothing in it is to be believed before [Chain.Extend].
 func ParseLineage(data []byte) (*Lineage, error) {
 	var doc lineageJSON
-	if err := parseJSON("lineage", data, &doc); err != nil {
+	cut, rest := cutHandovers(data)
+	if err := parseJSON("lineage", rest, &doc); err != nil {
 		return nil, err
 	}
 	if doc.Handovers == nil {
@@ -79,7 +109,7 @@ func ParseLineage(data []byte) (*Lineage, error) {
 	if doc.Total != nil {
 		l.Total = *doc.Total
 	}
-	for _, encoded := range doc.Handovers {
+	for _, encoded := range append(cut, doc.Handovers...) {
 		h, err := ParseHandover(encoded)
 		if err != nil {
 			return nil, err
@@ -96,16 +126,6 @@ func (c *Chain) VerifyLineage(data []byte) (*Lineage, error) {
 		return nil, err
 	}
 	return l, c.ExtendBy(l)
-}
-
-// ExtendBy is [Chain.Extend] for each handover in turn.
-func (c *Chain) ExtendBy(l *Lineage) error {
-	for _, h := range l.Handovers {
-		if err := c.Extend(h); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // ReadLineage takes all that one server has, beginning at a number. fetch asks the server, and keep

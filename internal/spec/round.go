@@ -3,7 +3,9 @@ package spec
 import (
 	"cmp"
 	"encoding/binary"
+	"encoding/hex"
 	"slices"
+	"strconv"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
@@ -64,7 +66,24 @@ func (r *Round) document() roundJSON {
 }
 
 // JSON returns the round exactly as every server serves it.
-func (r *Round) JSON() []byte { return render(r.document()) }
+// It is [Round.document] rendered, without the library's reflection, which would take a tenth of a cold read.
+func (r *Round) JSON() []byte {
+	p := &r.Proof
+	b := strconv.AppendUint(append(make([]byte, 0, 1536), `{"round":`...), r.Number, 10)
+	b = r.Due.AppendFormat(append(b, `,"due":"`...), TimeLayout)
+	b = hex.AppendEncode(append(b, `","randomness":"`...), r.Randomness[:])
+	b = strconv.AppendUint(append(b, `","proof":{"epoch":`...), p.Header.Epoch, 10)
+	b = hex.AppendEncode(append(b, `,"opening":"`...), p.Opening[:])
+	b = append(hex.AppendEncode(append(b, `","v":"`...), p.V), `","path":[`...)
+	for i, h := range p.Path {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = append(hex.AppendEncode(append(b, '"'), h[:]), '"')
+	}
+	b = hex.AppendEncode(append(b, `],"header":"`...), p.Header.Bytes())
+	return append(hex.AppendEncode(append(b, `","certificate":"`...), p.Certificate), "\"}}\n"...)
+}
 
 // Bytes returns the round's binary form, which leaves out what is derived.
 func (r *Round) Bytes() []byte {

@@ -41,7 +41,7 @@ type osDisk struct{}
 type osFile struct{ *os.File }
 
 func (osDisk) Open(path string, flag int) (file, error) {
-	f, err := os.OpenFile(path, flag, 0o600)
+	f, err := openFile(path, flag)
 	if err != nil {
 		return nil, err
 	}

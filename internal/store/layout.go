@@ -183,10 +183,10 @@ func (l *layout) sectorsOf(s Span) Span {
 	return Span{group(s.First, l.perSector).First, group(s.End-1, l.perSector).End}
 }
 
-// path names a file by the number of its first slot.
-func (l *layout) path(number uint64) string {
-	return filepath.Join(l.dir, fmt.Sprintf("%012d", l.fileOf(number).First))
-}
+// name is the number of a file's first slot.
+func (l *layout) name(number uint64) string { return fmt.Sprintf("%012d", l.fileOf(number).First) }
+
+func (l *layout) path(number uint64) string { return filepath.Join(l.dir, l.name(number)) }
 
 // numberBits bounds the number in a file's name, so that those of its slots cannot wrap round.
 const numberBits = 62

@@ -21,12 +21,9 @@ const spareSuffix = ".spare"
 func withSpare(path string) []string { return []string{path, path + spareSuffix} }
 
 // places returns those of the file that holds a number. A table's folder may have a spare too.
-func (l *layout) places(number uint64) (places []string) {
-	name := filepath.Base(l.path(number))
-	for _, dir := range withSpare(l.dir) {
-		places = append(places, withSpare(filepath.Join(dir, name))...)
-	}
-	return places
+func (l *layout) places(number uint64) []string {
+	name := string(filepath.Separator) + l.name(number)
+	return append(withSpare(l.dir+name), withSpare(l.dir+spareSuffix+name)...)
 }
 
 // openToWrite opens the first of a file's places that is not damaged. If none opens, its server waits.

@@ -79,7 +79,14 @@ func (t *table) read(span Span, uncached bool) (run, error) {
 }
 
 // readNoting also tells failed of the slots that a file holds, but did not give.
-func (t *table) readNoting(span Span, uncached bool, failed func(path string, slots Span)) (r run, err error) {
+func (t *table) readNoting(span Span, uncached bool, failed func(path string, slots Span)) (run, error) {
+	return t.readUntil(span, uncached, failed, func(run) bool { return false })
+}
+
+// readUntil looks in no further place once what it has found is enough.
+func (t *table) readUntil(
+	span Span, uncached bool, failed func(string, Span), enough func(run) bool,
+) (r run, err error) {
 	for _, path := range t.places(span.First) {
 		found, err := t.readPlace(path, span, uncached, failed)
 		if err == nil {
@@ -91,6 +98,9 @@ func (t *table) readNoting(span Span, uncached bool, failed func(path string, sl
 			r = found
 		} else if found.data != nil {
 			r.fillFrom(found)
+		}
+		if found.data != nil && enough(r) {
+			return r, nil
 		}
 	}
 	if r.data == nil {
@@ -155,8 +165,12 @@ func (t *table) get(span Span) (run, error) {
 	if err := t.lacks(span); err != nil {
 		return run{}, err
 	}
-	r, err := t.read(span, false)
-	if err != nil || r.sound().covers(span) {
+	var whole bool
+	r, err := t.readUntil(span, false, func(string, Span) {}, func(r run) bool {
+		whole = r.sound().covers(span)
+		return whole
+	})
+	if err != nil || whole || r.sound().covers(span) {
 		return r, err
 	}
 	t.mu.Lock()

@@ -63,3 +63,10 @@ export function hash(tag: string, ...parts: Uint8Array[]): Uint8Array {
   for (const part of parts) state.update(part);
   return state.digest();
 }
+
+/** A quicker SHA-256, if the platform has one that is synchronous. Node's entry point sets it. */
+export const native: { sha256?: (bytes: Uint8Array) => Uint8Array } = {};
+
+/** The same as hash, for inputs of kilobytes. */
+export const hashLong = (tag: string, ...parts: Uint8Array[]): Uint8Array =>
+  native.sha256?.(concat(domain(tag), ...parts)) ?? hash(tag, ...parts);

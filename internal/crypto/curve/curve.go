@@ -183,8 +183,9 @@ const Domain = "tallyglass/v1/"
 
 // Hash is SHA-256(Domain ‖ tag ‖ 0x00 ‖ parts).
 func Hash(tag string, parts ...[]byte) (sum [32]byte) {
+	var prefix [64]byte
 	h := sha256.New()
-	h.Write([]byte(Domain + tag + "\x00"))
+	h.Write(append(append(append(prefix[:0], Domain...), tag...), 0))
 	for _, p := range parts {
 		h.Write(p)
 	}

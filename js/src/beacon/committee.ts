@@ -47,24 +47,34 @@ export class Committee {
 
   /** Steps 1 to 4. They say nothing of whether this committee has retired: see Lineage.accept. */
   certifies(header: Header, certificate: Uint8Array): void {
-    this.checkSize(certificate);
-    check(equal(header.chain, this.params.chain), "the header is of another chain");
-    check(header.committee === this.hash && header.epoch >= this.since, "the header is of another committee");
-    const endsBlock = (header.epoch + 1) % this.params.genesis.cap === 0;
-    check(header.next === this.hash || endsBlock, "the header changes the committee in the middle of a block");
+    this.checkForm(header, certificate);
     this.#certified.get(toHex(header.bytes) + toHex(certificate), () =>
       check(this.signed("certificate", header.bytes, certificate), "the members did not sign this header"),
     );
   }
 
+  /** All of that but the signers and their signature. */
+  checkForm(header: Header, certificate: Uint8Array): void {
+    this.checkSize(certificate);
+    check(equal(header.chain, this.params.chain), "the header is of another chain");
+    check(header.committee === this.hash && header.epoch >= this.since, "the header is of another committee");
+    const endsBlock = (header.epoch + 1) % this.params.genesis.cap === 0;
+    check(header.next === this.hash || endsBlock, "the header changes the committee in the middle of a block");
+  }
+
   /** Whether a quorum signed a message. It throws if the certificate, of the right size, names no quorum. */
   signed(tag: string, message: Uint8Array, certificate: Uint8Array): boolean {
-    const [bitmap, signature] = cut(certificate, this.certificateSize - 48);
-    const signers = [...Array(8 * bitmap.length).keys()].filter((i) => (bitmap[i >> 3] >> (i & 7)) & 1);
-    check(signers.length === this.q, `the certificate has ${signers.length} signers, not ${this.q}`);
-    check(signers[this.q - 1] < this.n, "the certificate has a signer who is no member");
-    const point = pointG1(signature, "the certificate's signature");
+    const { signers, point } = openCertificate(certificate, this.n);
     const key = sum(signers.map((i) => this.keys[i].point()));
     return pairs(point, loop(hashToG1(tag, message), key));
   }
+}
+
+/** The signers and the point of a certificate among n members. It throws unless those are a quorum. */
+export function openCertificate(certificate: Uint8Array, n: number) {
+  const [[bitmap, signature], q] = [cut(certificate, certificate.length - 48), n - faultsOf(n)];
+  const signers = [...Array(8 * bitmap.length).keys()].filter((i) => (bitmap[i >> 3] >> (i & 7)) & 1);
+  check(signers.length === q, `the certificate has ${signers.length} signers, not ${q}`);
+  check(signers[q - 1] < n, "the certificate has a signer who is no member");
+  return { signers, point: pointG1(signature, "the certificate's signature") };
 }

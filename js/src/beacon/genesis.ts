@@ -1,5 +1,5 @@
 // SPEC.md, section 3.
-import { fromHex, hash, toHex, u16, u64, utf8 } from "../bytes.js";
+import { fromHex, hash, hashLong, toHex, u16, u64, utf8 } from "../bytes.js";
 import { check, TallyglassError } from "../errors.js";
 import { array, hex, int, object, quote, string } from "../json.js";
 import { checkNames, encodeSeat, keysOf, type Member, memberShape, type Seat } from "./member.js";
@@ -68,7 +68,7 @@ export function checkSettings(g: Genesis): void {
 
 /** The hash of a committee. `rest` covers all but its certificate keys. */
 export const committeeHash = (before: Uint8Array, since: number, keys: Uint8Array[], rest: Uint8Array) =>
-  toHex(hash("committee", before, u64(since), hash("certificate-keys", ...keys), rest));
+  toHex(hash("committee", before, u64(since), hashLong("certificate-keys", ...keys), rest));
 
 /** What never changes on a chain: a genesis that has the trusted hash, and what follows from it. */
 export class Params {

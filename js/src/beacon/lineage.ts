@@ -1,11 +1,19 @@
 // SPEC.md, sections 4 and 11: the committees that a verifier knows, and which of them may certify an epoch.
 import { equal, fromHex } from "../bytes.js";
 import { check, invalid, TallyglassError, unknown } from "../errors.js";
+import type { Signed } from "./certificates.js";
 import { applyChanges, type Roster } from "./changes.js";
 import { CertificateKey, Committee } from "./committee.js";
 import type { Params } from "./genesis.js";
 import { type Handover, successorOf } from "./handover.js";
 import type { Header } from "./header.js";
+
+interface Taking {
+  checkCertificate?: boolean;
+  trusted?: string;
+  /** What the handover brings in, if its hashes and its certificate have passed already. */
+  successor?: Committee;
+}
 
 export class Lineage {
   committees: Committee[];
@@ -41,7 +49,18 @@ export class Lineage {
   }
 
   holder(epoch: number): Committee {
-    return this.committees.findLast(({ since }) => since <= epoch) ?? this.committees[0];
+    let [low, high] = [0, this.committees.length];
+    while (high - low > 1) {
+      const middle = (low + high) >> 1;
+      if (this.committees[middle].since <= epoch) low = middle;
+      else high = middle;
+    }
+    return this.committees[low];
+  }
+
+  /** It grows with each handover that is learned, and again when its changes are. */
+  get knowledge(): number {
+    return this.committees.length + this.rosters.length;
   }
 
   /** No rule can say which side of a conflict is the true one, so nothing is verified after it. */
@@ -104,8 +123,36 @@ export class Lineage {
 
   /** A handover's number if it could teach nothing, since its committee is known in as much detail as it gives. */
   numberIfKnown({ header, requests }: Handover): number | undefined {
-    const next = this.named(header.next);
-    return next && (!requests || next.number < this.rosters.length) ? next.number : undefined;
+    const { hash, number } = this.holder(header.epoch + 1);
+    return hash === header.next && (!requests || number < this.rosters.length) ? number : undefined;
+  }
+
+  /**
+   * Makes all the checks but the signature's of those handovers that would teach something, as far as each follows from
+   * the one before. If `signed` passes too, each may be taken with its successor. A refusal is left for take to make.
+   */
+  foresee(handovers: readonly Handover[]): { signed: Signed[]; successors: Map<Handover, Committee> } {
+    const [signed, successors] = [[] as Signed[], new Map<Handover, Committee>()];
+    let old: Committee | undefined;
+    try {
+      for (const handover of handovers) {
+        const { header, certificate, brief } = handover;
+        if (this.numberIfKnown(handover) !== undefined || this.#hasChecked(header, brief)) continue;
+        old ??= this.holder(header.epoch);
+        old.checkForm(header, certificate);
+        const next = successorOf(old, handover);
+        signed.push({ header: header.bytes, certificate, keys: old.keys });
+        successors.set(handover, (old = next));
+      }
+    } catch (error) {
+      if (!(error instanceof TallyglassError)) throw error;
+    }
+    return { signed, successors };
+  }
+
+  /** All honest servers send each handover, and most send the same certificate. */
+  #hasChecked(header: Header, brief: string): boolean {
+    return brief === this.handovers[this.holder(header.epoch).number]?.brief;
   }
 
   /**
@@ -113,16 +160,15 @@ export class Lineage {
    * only by a caller that then compares the newest committee's hash with one that it has verified before. A
    * conflict that begins before the committee with the hash `trusted` is only a false answer.
    */
-  take(handover: Handover, { checkCertificate = true, trusted = "" } = {}): number {
+  take(handover: Handover, { checkCertificate = true, trusted = "", successor }: Taking = {}): number {
     this.throwIfConflict();
     const { header, certificate, brief, text } = handover;
     check(equal(header.chain, this.params.chain), "the handover is of another chain");
     const old = this.named(header.committee);
     if (!old) throw unknown("the handover is from a committee that is not known");
     old.checkSize(certificate);
-    const next = successorOf(old, handover);
-    // All honest servers send each handover, and most send the same certificate.
-    if (checkCertificate && brief !== this.handovers[old.number]?.brief) old.certifies(header, certificate);
+    const next = successor ?? successorOf(old, handover);
+    if (checkCertificate && !successor && !this.#hasChecked(header, brief)) old.certifies(header, certificate);
     const roster = this.#rosterAfter(old, next, handover);
 
     const known = this.committees.at(next.number);

@@ -1,8 +1,8 @@
 // The text in which a chain keeps what it has checked: a line with a checksum of the rest, the genesis, and a line for each handover.
-import { hash, toHex, utf8 } from "../bytes.js";
+import { hashLong, toHex, utf8 } from "../bytes.js";
 
 /** Committees' hashes do not cover the certificates, which go into receipts. This does. */
-const checksum = (body: string) => toHex(hash("saved-chain", utf8(body)));
+const checksum = (body: string) => toHex(hashLong("saved-chain", utf8(body)));
 
 export function writeSaved(info: string, handovers: readonly string[]): string {
   const body = [info, ...handovers].join("\n");

@@ -15,6 +15,7 @@ import { Handovers } from "./handovers.js";
 import { PATIENCE } from "./hearing.js";
 import { Hearings, range } from "./hearings.js";
 import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
+import { type Keep, Kept } from "./kept.js";
 import { pinIn } from "./pins.js";
 import { isServers, type Query, withoutNotYet } from "./reads.js";
 import { Registry, type Waiting } from "./registry.js";
@@ -26,6 +27,13 @@ import { Tiles } from "./tiles.js";
 export interface CallOptions {
   /** Ends the call, which then throws the signal's reason. AbortSignal.timeout makes a deadline. */
   signal?: AbortSignal;
+}
+
+export interface ConnectOptions extends ClientOptions, CallOptions {
+  /** Where the checked genesis and handovers are kept, so that the next connect checks only what has come since. */
+  // After 7,200 handovers that saves about 30 s of CPU. There is none by default, because a library cannot know where
+  // a program may write. Give one to a program that starts often. See journal/keeping-the-lineage.md.
+  keep?: Keep;
 }
 
 export interface WaitOptions extends CallOptions {
@@ -135,8 +143,19 @@ export class Client {
   }
 
   /** Fetches and checks the genesis of the chain with this hash. The hash is all the trust there is. */
-  static async connect(hash: string, urls: readonly string[], options: ClientOptions & CallOptions = {}) {
+  static async connect(hash: string, urls: readonly string[], options: ConnectOptions = {}) {
     const trusted = trustedHash(hash);
+    const kept = options.keep && new Kept(options.keep, trusted);
+    const loaded = await kept?.load(options.committee && trustedHash(options.committee, "committee"));
+    const client = loaded ? new Client(loaded, urls, options) : await Client.#start(trusted, urls, options);
+    if (loaded) await client.#hearings.heard();
+    options.signal?.throwIfAborted();
+    client.#handovers.onWhole = () => void kept?.save(client.chain);
+    void kept?.save(client.chain);
+    return client;
+  }
+
+  static async #start(trusted: string, urls: readonly string[], options: ConnectOptions): Promise<Client> {
     const servers = new Servers(trusted, urls, options);
     // The hash binds every byte, so no other server could do better once it matches. The keys are checked afterwards.
     const verify = (body: Uint8Array) => Chain.verify(body, trusted, (steps, chain) => ({ steps, chain }));
@@ -147,7 +166,6 @@ export class Client {
     await inSlices(steps, options.signal);
     await client.#hearings.heard();
     if (chain.lineage.lacksRequired) await client.#reachRequired(options.signal);
-    options.signal?.throwIfAborted();
     return client;
   }
 

@@ -1,6 +1,7 @@
 // How a client keeps its chain's lineage up to date: SPEC.md, section 11.
+import { certifier } from "../beacon/certificates.js";
 import type { Chain } from "../beacon/chain.js";
-import { readHandover } from "../beacon/handover.js";
+import { type Handover, readHandover } from "../beacon/handover.js";
 import type { Lineage } from "../beacon/lineage.js";
 import { check, hasCode, invalid, TallyglassError } from "../errors.js";
 import { nextTask } from "../steps.js";
@@ -36,6 +37,10 @@ interface Fetching {
 
 export class Handovers {
   readonly lineage: Lineage;
+  /** Hears that a server's lineage has been taken to its end. */
+  onWhole?: () => void;
+  /** Batches are taken one at a time, so that only the first server to send a handover pays for its check. */
+  #taking: Promise<unknown> = Promise.resolve();
 
   constructor(chain: Chain) {
     this.lineage = chain.lineage;
@@ -110,16 +115,16 @@ export class Handovers {
   async #fetchFrom(lineage: Lineage, first: number, get: Get, how: Fetching): Promise<{ total: number; has: number }> {
     const { witness = { agreed: 0, checking: 0, taughtAt: 0 }, now = () => 0 } = how;
     const pager = new Pager(get);
-    for (let next = first, taught = performance.now(); ;) {
+    for (let next = first, lessons = 0, taught = performance.now(); ;) {
       // Otherwise a server could give each known handover by itself, and slowly.
       if (performance.now() - taught > NEWS_LIMIT) throw tooSlow();
-      const held = lineage.committees.length + lineage.rosters.length;
+      const held = lineage.knowledge;
       const wantsPins = Boolean(how.heights?.length);
       const { handovers, total, pins = [] } = await page(pager, next, how);
       const isExport = pins.length > 0 && !wantsPins; // which is never up to date
       witness.checking++;
       try {
-        for (const text of handovers) {
+        for (let at = 0; at < handovers.length;) {
           await nextTask();
           // Another server has led to the required committee, and may have hidden what came after. So this one goes on,
           // but with the client's own lineage, since a forger could make a trial last for ever.
@@ -127,23 +132,65 @@ export class Handovers {
             await this.#keep(lineage);
             lineage = this.lineage;
           }
-          // Every server sends the whole lineage, with certificates of its own, and one check of each is enough.
-          const handover = readHandover(text);
-          const known = lineage.committees.length;
-          const number = lineage.numberIfKnown(handover) ?? lineage.take(handover, { trusted: lineage.required });
-          if (number === 1 && next === first) next = first = 1; // an export's file is the same for every query
-          check(number === next, `it sent another handover in place of number ${next}`);
-          if (lineage.committees.length > known) witness.taughtAt = now();
-          witness.agreed = Math.max(witness.agreed, next++);
+          // Batches double, so that a false handover wastes no more work than the true ones before it have taken.
+          const texts = handovers.slice(at, at + certifier.most);
+          at += await this.#takeBatch(lineage, texts, lessons + 1, (number, isNews, isLesson) => {
+            if (isLesson) lessons++;
+            if (number === 1 && next === first) next = first = 1; // an export's file is the same for every query
+            check(number === next, `it sent another handover in place of number ${next}`);
+            if (isNews) witness.taughtAt = now();
+            witness.agreed = Math.max(witness.agreed, next++);
+          });
         }
+        if (next > total || handovers.length === 0) this.onWhole?.();
       } finally {
         witness.checking--;
       }
       const has = total === Infinity && next === first ? 1 : total;
       if (handovers.length === 0 || next > total) return { total: isExport ? Infinity : total, has };
-      if (lineage.committees.length + lineage.rosters.length > held) taught = performance.now();
+      if (lineage.knowledge > held) taught = performance.now();
     }
   }
+
+  /**
+   * Takes some handovers, of which at most so many need a check, and returns how many it has taken. If their batch
+   * fails they are checked singly, so that the false one is refused by itself, and those before it are kept.
+   */
+  #takeBatch(lineage: Lineage, texts: string[], most: number, onTaken: OnTaken): Promise<number> {
+    const take = async () => {
+      const batch = readBatch(lineage, texts, most);
+      const { signed, successors } = lineage.foresee(batch);
+      const passed = signed.length > 1 && (await certifier.allSigned(signed));
+      for (const handover of batch) {
+        // Every server sends the whole lineage, with certificates of its own, and one check of each is enough.
+        const known = lineage.numberIfKnown(handover);
+        const successor = passed ? successors.get(handover) : undefined;
+        if (known === undefined && !successor && handover !== batch[0]) await nextTask();
+        const { length } = lineage.committees;
+        const number = known ?? lineage.take(handover, { trusted: lineage.required, successor });
+        onTaken(number, lineage.committees.length > length, known === undefined);
+      }
+      return batch.length;
+    };
+    return (this.#taking = this.#taking.then(take, take));
+  }
+}
+
+/** isNews says that the committee is new, and isLesson that at least its changes are. */
+type OnTaken = (number: number, isNews: boolean, isLesson: boolean) => void;
+
+/** A batch ends before a malformed handover, unless that is its first. */
+function readBatch(lineage: Lineage, texts: readonly string[], most: number): Handover[] {
+  const batch: Handover[] = [];
+  try {
+    for (let unknown = 0; batch.length < texts.length && unknown < most;) {
+      batch.push(readHandover(texts[batch.length]));
+      if (lineage.numberIfKnown(batch.at(-1)!) === undefined) unknown++;
+    }
+  } catch (error) {
+    if (batch.length === 0) throw error;
+  }
+  return batch;
 }
 
 async function page(pager: Pager, from: number, how: Fetching): Promise<Page> {

@@ -22,3 +22,27 @@ declare module "node:net" {
   };
   export default net;
 }
+
+declare module "node:os" {
+  export function availableParallelism(): number;
+}
+
+declare module "node:worker_threads" {
+  export class Worker {
+    constructor(file: URL, options: { execArgv: string[] });
+    once(event: "message" | "error", listener: (value: unknown) => void): this;
+    removeAllListeners(): this;
+    postMessage(value: unknown): void;
+    ref(): void;
+    unref(): void;
+    terminate(): Promise<number>;
+  }
+  export const parentPort: {
+    on(event: "message", listener: (value: never) => void): void;
+    postMessage(value: unknown): void;
+  };
+}
+
+declare module "node:crypto" {
+  export function createHash(name: "sha256"): { update(bytes: Uint8Array): { digest(): Uint8Array } };
+}

@@ -1,0 +1,110 @@
+// Long lineages: batches of handovers, and what a client keeps. renewing.json is chaintest.Renewing(1, 20) of the Go tests.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { describe, test } from "node:test";
+import { Chain } from "tallyglass";
+import { allSigned } from "../dist/beacon/certificates.js";
+import { g1, onCurve } from "../dist/beacon/curve.js";
+import { readHandover } from "../dist/beacon/handover.js";
+import { Handovers } from "../dist/client/handovers.js";
+import { allSignedInThreads } from "../dist/node/threads.js";
+import { fork, handovers, hash, info, knowing, network } from "./changing.js";
+import { lineageOf } from "./lineage.js";
+import { chainFor } from "./vectors.js";
+
+const renewing = JSON.parse(readFileSync(new URL("renewing.json", import.meta.url), "utf8"));
+const atGenesis = () => Chain.restore(JSON.stringify(renewing.info), renewing.info.chain);
+
+const SIGNATURE = 2 * (296 + 2 + 1);
+function shifted(text, by) {
+  const point = onCurve("G1", Buffer.from(text.slice(SIGNATURE, SIGNATURE + 96), "hex"), "").add(by);
+  return text.slice(0, SIGNATURE) + Buffer.from(point.encode()).toString("hex") + text.slice(SIGNATURE + 96);
+}
+
+/** A point of the curve times the group's order, by additions alone. */
+function smallOrder() {
+  const point = onCurve("G1", Buffer.from("80".padEnd(94, "0") + "04", "hex"), "");
+  const bits = 0x73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001n.toString(2).slice(1);
+  return [...bits].reduce((sum, bit) => (bit === "1" ? sum.add(sum).add(point) : sum.add(sum)), point);
+}
+
+describe("a batch of handovers", () => {
+  const signedOf = (texts) => atGenesis().lineage.foresee(texts.map(readHandover)).signed;
+  const all = renewing.lineage.handovers;
+
+  test("passes if all are true, also when committees change their size", () => {
+    assert.equal(signedOf(all).length, 20);
+    assert.ok(allSigned(signedOf(all)));
+    assert.ok(allSigned(knowing(0).lineage.foresee(handovers.map(readHandover)).signed));
+  });
+
+  test("gives the same verdicts in threads", async () => {
+    const [good, bad] = [signedOf(all), signedOf(all.with(19, shifted(all[19], g1())))];
+    assert.equal(await allSignedInThreads([...good, ...good, ...good, ...good]), true);
+    assert.equal(await allSignedInThreads([...good, ...good, ...good, ...bad]), false);
+  });
+
+  const lies = {
+    "a wrong signature": (at) => all.with(at, shifted(all[at], g1())),
+    "a part of small order": (at) => all.with(at, shifted(all[at], smallOrder())),
+    "errors that cancel": (at) => all.toSpliced(at, 2, shifted(all[at], g1()), shifted(all[at + 1], g1().negate())),
+    "a handover that is cut short": (at) => all.with(at, all[at].slice(0, 700)),
+  };
+  for (const [name, plant] of Object.entries(lies)) {
+    test(`stops at ${name}`, async () => {
+      for (const at of [1, 7, 10, 18]) {
+        const [lineage, chain] = [plant(at), atGenesis()];
+        const get = async () => Buffer.from(lineageOf(lineage));
+        await assert.rejects(new Handovers(chain).fetch(get, {}), { code: /invalid|malformed/ });
+        assert.equal(chain.committees.length, at + 1);
+      }
+    });
+  }
+});
+
+describe("a client that keeps what it has checked", () => {
+  const key = `tallyglass-${hash}`;
+  function place(text) {
+    const items = new Map([[key, text]]);
+    return { items, getItem: async (key) => items.get(key), setItem: (key, text) => items.set(key, text) };
+  }
+  async function run(keep, lineage, more) {
+    const { connect, asked } = network({ lineage });
+    const { chain } = await connect({ keep, ...more });
+    assert.equal(chain.progress.committee, knowing(lineage.length).progress.committee);
+    return new URLSearchParams(asked[0].search).get("from");
+  }
+
+  test("checks only what has come since", async () => {
+    const keep = place();
+    assert.equal(await run(keep, handovers.slice(0, 2)), "1");
+    assert.equal(await run(keep, handovers), "2");
+    assert.equal(await run(keep, handovers), "3");
+  });
+
+  test("passes over text that is damaged or foreign, and replaces it", async () => {
+    const good = knowing(3).save();
+    const certificate = good.lastIndexOf("\n") + 1 + SIGNATURE + 20; // which no committee's hash covers
+    const other = Chain.restore(JSON.stringify(renewing.info), renewing.info.chain).save();
+    const changed = good.slice(0, certificate) + "0".repeat(16) + good.slice(certificate + 16);
+    for (const text of ["", "\n", {}, good.slice(0, good.lastIndexOf("\n")), changed, other, info]) {
+      const keep = place(text);
+      assert.equal(Chain.load(text, hash), undefined);
+      assert.equal(await run(keep, handovers), "1");
+      assert.equal(keep.items.get(key), good);
+    }
+  });
+
+  test("goes on without a place that fails", async () => {
+    const fail = () => assert.fail("full");
+    assert.equal(await run({ getItem: fail, setItem: fail }, handovers), "1");
+  });
+
+  test("meets a forgery that it has kept as a conflict, unless a committee is required", async () => {
+    const forged = chainFor({ chain: "changing", known: 0 });
+    forged.extend(JSON.stringify({ handovers: fork }));
+    const keep = place(forged.save());
+    await assert.rejects(run(keep, handovers), { code: "conflict" });
+    assert.equal(await run(keep, handovers, { committee: knowing(2).progress.committee }), "1");
+  });
+});
