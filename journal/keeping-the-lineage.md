@@ -5,7 +5,19 @@
 If each of 120 members renews monthly, five years have 7,200 handovers. A new Go client then took 11 to 17 s for its first round, and a TypeScript one 70 s. P34 promises 5 s.
 Every run of a command paid that again. [The earlier work](long-lineages.md) had made only servers quick.
 
-All figures here are from one core of a shared virtual machine (AMD EPYC, 2.4 GHz), whose other cores were overloaded. So they are CPU time, from single runs, and a quiet core should do better.
+## The result
+
+The old and the new build took turns, three times each, on a virtual machine with 32 cores (AMD EPYC). A client listed three addresses of one mirror. The other rows ran beside it, on other cores.
+
+| to the first round, after 7,200 handovers | before | new client | later run |
+| --- | --- | --- | --- |
+| Go, one core | 14.1 to 15.6 s | 6.4 to 7.8 s | 0.50 to 0.64 s |
+| Go, eight cores | 13.1 to 13.7 s | 3.5 to 3.9 s | 0.46 to 0.52 s |
+| TypeScript, one core | 70 s, on another day | 30 to 32 s | 1.2 to 1.4 s, with Node's start |
+
+**Only Go meets the 5 s, and only with several cores.** TypeScript on eight cores hung in those runs, since a thread that was used again had lost Node's own listeners. Its test had run on one core, and so used no thread. Both are mended, and that row is still to be measured.
+
+The figures below are CPU time on one core of a smaller machine, whose other cores were overloaded. Each is one run.
 
 ## The roofline
 
@@ -20,7 +32,7 @@ The right sides can be grouped by certificate or by key. Each handover brings a 
 | the weight, and the sum of the keys | 0.2 | 1.0 |
 | **7,200 of them, calculated** | **5.5 s** | **27 s** |
 
-**So one core cannot do it in 5 s in TypeScript.** The loops alone take 10 s. In Go the limit on this core is about the promise itself. Both need more cores, or a reader that remembers.
+**So one core cannot do it in 5 s in TypeScript.** The loops alone take 10 s. Go's 5.5 s are just over the promise, though its loops alone, at 2.2 s, do not forbid it. Both need more cores, or a reader that remembers.
 
 ## What was done
 

@@ -4,17 +4,17 @@
 
 With a year of rounds, a mirror's core served 3,400 cold rounds a second, where the disk gave 116,000 reads. A relay served 73, since it checked a tile of 120 rounds for each. The aims were 15,000, and 2,000 by Zipf.
 
-The figures below are for 120 members, 3.9 million rounds and 120 handovers, with 256 connections. They are from one core of a virtual machine (AMD EPYC, 2.4 GHz) whose other cores were overloaded, so they count reads for each second of CPU.
-Each is one short run, and the same build varied by a quarter. Every answer was verified afterwards, and none was wrong.
+The old and the new build took turns, three times each, on one core of a virtual machine with 32 (AMD EPYC). The chain had 120 members, 1.8 million rounds and 119 handovers.
+There were 256 connections, for 2 s at a mirror and 7 s at a new relay, each from a cold cache. Every answer was verified afterwards, and none was wrong. A year of rounds is still to be measured.
 
-| reads a CPU second | before | after |
+| reads a second | before | after |
 | --- | --- | --- |
-| mirror, cold, uniform | 2,300 | 3,500 to 4,300 |
-| mirror, cold, Zipf | 5,000 | 10,500 to 11,200 |
-| new relay with three upstreams, Zipf | 155, and it refused 38% | 940 to 1,100 |
-| the same, uniform | 28, and it refused 80% | 450 to 470 |
+| mirror, uniform | 1,950 to 2,580 | 5,200 to 5,750 |
+| mirror, Zipf | 4,570 to 5,300 | 9,900 to 12,100 |
+| relay with three upstreams, Zipf | 157 to 167, and it refused 31% | 1,060 to 1,170 |
+| the same, uniform | 26 to 31, and it refused 75% | 530 to 550 |
 
-**Neither aim was met on that core.**
+**Neither aim is met, and no roofline forbids either.** The profiles below are single runs on a smaller machine, whose other cores were overloaded. There the uniform row went from 2,300 a CPU second to between 3,500 and 4,300.
 
 ## The mirror
 
@@ -41,7 +41,7 @@ The next steps would be to keep files open, and to submit reads in batches from 
 
 ## The relay
 
-By Zipf, each tenfold of age gets as many reads. So about a third of the reads of a year fall on a block that no cache of ours would hold, and half on a round that is new. A short run from a cold start has more: 63% were new in ours.
+By Zipf, each tenfold of age gets as many reads. So about a third of the reads of a year fall on a block that no cache of ours would hold, and half on a round that is new. A short run from a cold start has more: about 60% were new in ours.
 A new block needs a certificate, at 0.8 ms in a batch. A new round needs its opening checked, at 0.25 ms. That makes 0.4 ms a read, or 2,500 a second, before any request to an upstream (calculated, for the crowded core).
 
 | option | verdict |

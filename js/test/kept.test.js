@@ -38,10 +38,10 @@ describe("a batch of handovers", () => {
     assert.ok(allSigned(knowing(0).lineage.foresee(handovers.map(readHandover)).signed));
   });
 
-  test("gives the same verdicts in threads", async () => {
+  test("gives the same verdicts in threads, which it uses again", { timeout: 60_000 }, async () => {
     const [good, bad] = [signedOf(all), signedOf(all.with(19, shifted(all[19], g1())))];
-    assert.equal(await allSignedInThreads([...good, ...good, ...good, ...good]), true);
-    assert.equal(await allSignedInThreads([...good, ...good, ...good, ...bad]), false);
+    assert.equal(await allSignedInThreads([...good, ...good, ...good, ...good], 2), true);
+    assert.equal(await allSignedInThreads([...good, ...good, ...good, ...bad], 2), false);
   });
 
   const lies = {

@@ -31,7 +31,7 @@ declare module "node:worker_threads" {
   export class Worker {
     constructor(file: URL, options: { execArgv: string[] });
     once(event: "message" | "error", listener: (value: unknown) => void): this;
-    removeAllListeners(): this;
+    removeAllListeners(event: "error"): this;
     postMessage(value: unknown): void;
     ref(): void;
     unref(): void;

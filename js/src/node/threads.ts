@@ -24,7 +24,7 @@ function take(): Worker {
 }
 
 function giveBack(worker: Worker): void {
-  worker.removeAllListeners().unref();
+  worker.removeAllListeners("error").unref(); // its other listeners are Node's own, and deliver the next message
   const timer = setTimeout(() => idle.delete(worker) && worker.terminate(), LINGER);
   idle.set(worker, timer);
   (timer as unknown as { unref?(): void }).unref?.();
@@ -49,8 +49,8 @@ async function here(all: readonly Signed[]): Promise<boolean> {
   return true;
 }
 
-export async function allSignedInThreads(all: readonly Signed[]): Promise<boolean> {
-  const count = Math.min(availableParallelism(), Math.floor(all.length / FEWEST));
+export async function allSignedInThreads(all: readonly Signed[], cores = availableParallelism()): Promise<boolean> {
+  const count = Math.min(cores, Math.floor(all.length / FEWEST));
   if (count < 2) return here(all);
   const edge = (i: number) => Math.floor((i * all.length) / count);
   const parts = Array.from({ length: count }, (_, i) => all.slice(edge(i), edge(i + 1)));
