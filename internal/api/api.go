@@ -128,6 +128,7 @@ type server struct {
 	page          func() compressed
 	livePage      func() compressed
 	recalls       *httpd.YieldingQueue // a relay's fetches of old records
+	singles       *httpd.YieldingQueue // and of single old rounds and seals
 	caches
 	opener atomic.Pointer[opener] // see [server.compactOpener]
 
@@ -153,6 +154,7 @@ func newServer(c Config) *server {
 		page:          sync.OnceValue(c.Page.render),
 		livePage:      sync.OnceValue(c.Page.live().render),
 		recalls:       httpd.NewYieldingQueue(8*c.Limits.Workers, 1024),
+		singles:       httpd.NewYieldingQueue(96*c.Limits.Workers, 1024),
 		caches:        newCaches(c.Limits),
 	}
 	s.started.Store(new(c.Now()))
