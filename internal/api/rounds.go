@@ -23,14 +23,28 @@ func OnTime(c *spec.Chain, head uint64, now time.Time) bool {
 }
 
 func (s *server) getInfo(req *request) error {
-	req.conn.Charge(len(s.info.Body))
-	req.conn.Send(s.info, req.caching(true))
+	info := s.info
+	if req.query.given&briefParameter != 0 {
+		info = s.briefInfo
+	}
+	// A proxy may keep this answer for all its readers, whatever they accept. So compressing it is the proxy's job.
+	if req.namesChain && len(req.conn.Header("X-Forwarded-For")) > 0 {
+		info.zipped = info.plain
+	}
+	req.conn.Send(info.chargedTo(req), req.caching(true))
 	return nil
 }
 
 func (s *server) getRound(req *request) error {
 	number, final, err := s.resolve(req)
 	if err != nil {
+		return err
+	}
+	if final && s.isPast(history.Openings, number) {
+		r, err := s.pastRound(req, number)
+		if err == nil {
+			r.send(req, req.wantsBinary(), req.caching(true))
+		}
 		return err
 	}
 	binary, caching := req.wantsBinary(), req.caching(final && s.keepsCertificate(number))+s.storeLine(req)
@@ -72,16 +86,19 @@ func (s *server) sendRound(req *request, number uint64, binary bool, caching str
 	if err := s.roundNotYet(number); err != nil {
 		return err
 	}
-	s.recall(req, history.Openings, number, number)
 	r, err := s.round(req, number)
-	if err != nil {
-		return err
-	} else if binary {
+	if err == nil {
+		r.send(req, binary, caching)
+	}
+	return err
+}
+
+func (r *rendered) send(req *request, binary bool, caching string) {
+	if binary {
 		req.conn.Send(r.binary, caching)
 	} else {
 		req.conn.Send(r.json, caching)
 	}
-	return nil
 }
 
 // resolve returns the round that the path means, which may not exist yet, and
