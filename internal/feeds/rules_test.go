@@ -135,3 +135,20 @@ func TestTheLastSoundStreamIsNotGivenUpForARank(t *testing.T) {
 		t.Errorf("%+v", b.done[Close])
 	}
 }
+
+func TestAnEndlessStreamThatMayBeStuckIsDoubtedAgainAndAgain(t *testing.T) {
+	for _, gaveOne := range []bool{false, true} {
+		b := newBench(1, 1)
+		b.at(0, Event{Kind: Connected})
+		b.at(0, Event{Kind: Spoke, Endless: true})
+		if gaveOne {
+			b.at(0, Event{Kind: Round, Round: 1})
+		}
+		for repeats := 1; repeats <= 200; repeats++ {
+			b.at(Millis(repeats)*2250, Event{Kind: Repeat})
+			if reads := len(b.done[Fetch]); reads < (repeats+27)/30 || reads > 2+repeats/16 || len(b.done[Dial]) > 1 {
+				t.Fatalf("after %d repeats: %+v", repeats, b.done)
+			}
+		}
+	}
+}

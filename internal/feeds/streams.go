@@ -55,7 +55,7 @@ func (m *Machine) hearStream(f *feed, event Event) {
 		m.ask(f)
 	case Spoke:
 		s.spokeAt, s.deadline, s.endless = m.now, m.now+m.silenceLimit(f), event.Endless
-		if s.endless {
+		if s.endless && m.dueAt != Never { // without a round to go by, it is reviewed when its request would have ended
 			s.left = m.manyEvents()
 		}
 	case Round:
@@ -110,10 +110,17 @@ func (m *Machine) noteEvent(f *feed) {
 
 // review replaces an endless stream that should gain or lose rank 0. No other change of rank is worth a handshake.
 // The handshake may fail, so the last sound feed is kept. Where places are short all are, as a new one comes last.
+//
+// A new request would also give a balancer the chance to choose another machine. So a stream that may be stuck, with
+// no other to show that, has its mirror read instead.
 func (m *Machine) review(f *feed) {
 	s := f.stream
 	s.left = m.manyEvents()
-	if s.level && (s.rank == 0) != (m.rank(f) == 0) && !m.isAlone(f) && !m.isCramped() {
+	switch {
+	case !s.level:
+	case s.doubted || m.dueAt == Never:
+		m.fetchNext(f)
+	case (s.rank == 0) != (m.rank(f) == 0) && !m.isAlone(f) && !m.isCramped():
 		m.close(f, false)
 		m.dial(f)
 	}
@@ -156,9 +163,13 @@ func (m *Machine) doubt(f *feed) {
 	}
 	better := m.count(func(other *feed) bool { return other.place < f.place && other.works() })
 	if m.isAlone(f) || (better < kept && m.now-m.newestAt > 3*m.config.Period) {
-		s.doubted = true
-		m.do(Action{Kind: Fetch, Mirror: f.mirror, From: m.newest + 1, Count: 1})
+		m.fetchNext(f)
 	}
+}
+
+func (m *Machine) fetchNext(f *feed) {
+	f.stream.doubted = true
+	m.do(Action{Kind: Fetch, Mirror: f.mirror, From: m.newest + 1, Count: 1})
 }
 
 // takeFetched gives up a stream that was rightly doubted, unless the round is only just out and it has that at once

@@ -201,6 +201,21 @@ test("a stale stream does not keep a round back when the other dies", async () =
   atMost(await run(follow(new Client(chain, urls, { fetch, pinned: urls[0] }), 16)), 1000);
 });
 
+test("a watcher leaves a machine that is stuck behind its only URL, though its first doubt has reached that too", async () => {
+  const stuck = network({ servers: 1, lag: (_, round) => (round < 5 ? 20 : Infinity) });
+  const well = network({ servers: 1 });
+  // The balancer passes every request to the stuck one for a while.
+  const fetch = (address, init) => (since(12) ? well : stuck).fetch(address, init);
+  const lags = await run(follow(new Client(chain, well.urls, { fetch }), 60));
+  atMost(lags.slice(45), 30);
+});
+
+test("a watcher that begins on a stuck machine leaves it", async () => {
+  const [stuck, well] = [network({ servers: 1, lag: () => Infinity }), network({ servers: 1 })];
+  const fetch = (address, init) => (since(3) ? well : stuck).fetch(address, init);
+  atMost((await run(follow(new Client(chain, well.urls, { fetch }), 12))).slice(7), 30);
+});
+
 test("a repeat answers no hearing, so a watcher that a halt has made late asks every server", async () => {
   const end = +chain.due(150);
   const lag = (_, round) => (round <= 3 ? 20 : Math.max(20, end - chain.due(round)));

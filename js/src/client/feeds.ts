@@ -355,7 +355,7 @@ export class Machine {
       this.#ask(f, s);
     } else if (event.kind === "spoke") {
       [s.spokeAt, s.deadline, s.endless] = [this.#now, this.#now + this.#silenceLimit(f), !!event.endless];
-      if (s.endless) s.left = this.#manyEvents();
+      if (s.endless && this.#dueAt !== NEVER) s.left = this.#manyEvents();
     } else if (event.kind === "round") {
       [s.have, s.gave, s.doubted] = [event.round, true, false];
       s.level = s.have >= this.#newest || (s.have + 1 === this.#newest && this.#now - this.#newestAt < GRACE);
@@ -389,7 +389,9 @@ export class Machine {
 
   #review(f: Feed, s: Stream): void {
     s.left = this.#manyEvents();
-    if (!s.level || (s.rank === 0) === (this.#rank(f) === 0) || this.#isAlone(f) || this.#isCramped()) return;
+    if (!s.level) return;
+    if (s.doubted || this.#dueAt === NEVER) return this.#fetchNext(f, s);
+    if ((s.rank === 0) === (this.#rank(f) === 0) || this.#isAlone(f) || this.#isCramped()) return;
     this.#close(f, false);
     this.#dial(f);
   }
@@ -417,9 +419,13 @@ export class Machine {
     if (s.doubted || (s.left === 1 && !s.endless) || this.#now < this.#dueAt) return;
     const better = this.#count((other) => other.place < f.place && works(other));
     if (this.#isAlone(f) || (better < KEPT && this.#now - this.#newestAt > 3 * this.#config.period)) {
-      s.doubted = true;
-      this.#actions.push({ kind: "fetch", mirror: f.mirror, from: this.#newest + 1, count: 1 });
+      this.#fetchNext(f, s);
     }
+  }
+
+  #fetchNext(f: Feed, s: Stream): void {
+    s.doubted = true;
+    this.#actions.push({ kind: "fetch", mirror: f.mirror, from: this.#newest + 1, count: 1 });
   }
 
   #takeFetched({ stream: s, slack }: Feed, round: number): void {

@@ -275,6 +275,8 @@ export class Streams {
 
   /** Reads a round beside a stream whose request may be stuck. If that fails, the stream's word stands. */
   async #fetch(stream: Stream, number: number): Promise<void> {
+    // The machine knows that a round is due only from the one before.
+    if (!this.#recent.has(number - 1) && this.hearings.overdue(number) < 0) return;
     const get = this.servers.getter(stream.mirror, stream.closed.signal);
     try {
       const body = await get(`/v1/rounds/${number}`, MAX_ROUND);
