@@ -351,8 +351,8 @@ test("a watcher gives no certificate that a resume has replaced, though no round
 });
 
 /** A client of a mirror whose reads take 400 ms, and of one whose answers pass through `change`. */
-function besideLiar(change) {
-  const net = network({ servers: 2, sealless: true });
+function besideLiar(change, sealless = true) {
+  const net = network({ servers: 2, sealless });
   const fetch = async (address, options) => {
     if (address.startsWith(net.urls[1])) return change(address, await net.fetch(address, options));
     if (/epochs|rounds/.test(address)) await pause(400);
@@ -373,16 +373,18 @@ test("a watcher gives no replaced certificate, though the mirror that gave its s
   await run(follow(client, 5 * BLOCK));
 });
 
-test("a mirror that feigns a stall just before each block delays no round", async () => {
-  const head = () => GREETING.replace("data: 9 ", `data: ${Math.floor(chain.roundAt(Date.now()) / BLOCK) + 1} `);
-  const client = besideLiar((address, answer) => {
-    if (/epochs|rounds/.test(address)) return new Response("{}", { status: 404, headers: { "Retry-After": "1" } });
-    if (!address.includes("/stream")) return answer;
-    const transform = (piece, out) => out.enqueue(Buffer.concat([Buffer.from(head()), piece]));
-    return new Response(answer.body.pipeThrough(new TransformStream({ transform })), answer);
+for (const sealless of [true, false]) {
+  test(`a mirror that feigns a stall just before each block delays no round, ${sealless ? "without" : "with"} endless streams`, async () => {
+    const head = () => GREETING.replace("data: 9 ", `data: ${Math.floor(chain.roundAt(Date.now()) / BLOCK) + 1} `);
+    const client = besideLiar((address, answer) => {
+      if (/epochs|rounds/.test(address)) return new Response("{}", { status: 404, headers: { "Retry-After": "1" } });
+      if (!address.includes("/stream")) return answer;
+      const transform = (piece, out) => out.enqueue(Buffer.concat([Buffer.from(head()), piece]));
+      return new Response(answer.body.pipeThrough(new TransformStream({ transform })), answer);
+    }, sealless);
+    atMost((await run(follow(client, 4 * BLOCK))).slice(3), 250);
   });
-  atMost((await run(follow(client, 4 * BLOCK))).slice(3), 250);
-});
+}
 
 test("a handover that is to come delays no round and costs no request, though a server is silent", async (t) => {
   const { client, requests } = network({ servers: 4, silent: (server) => server === 3 });
