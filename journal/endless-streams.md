@@ -70,3 +70,25 @@ The Go client lends a stream's connection to reads, between two requests, so tha
 
 It also added about 200 lines and made none dead, since old mirrors and proxies still need short requests. A large crowd of Go clients uses leases, which need no connection at all.
 So the Go client follows as before, and so does `lab/load`. If leases are ever dropped, take the patch up again for programs that only watch.
+
+## What a review found
+
+**A stuck machine behind a balancer could hold a watcher for ever.** Every request had been a new throw of the balancer's dice. The limit of 90 s counts rounds that other mirrors have brought, so it never ran out for a client with one URL.
+Its one doubt might reach the same machine, and a client that had no round yet made none. Two tests that the last release passes never ended.
+Now such a stream has its mirror read whenever its request would have ended. In a halt that is one more read a minute from the best two mirrors, or from each if the client has had no round.
+
+These were tried on real processes, beside the last release's client, for 110 s each. The machine was crowded, so lags show only large effects.
+
+| | result |
+| --- | --- |
+| nginx as it comes | The stream stays open: 4 requests, against 11. |
+| nginx that buffers, compresses, or stands behind another | Both clients fall back to long polls, by their fourth round. |
+| a proxy that cuts every answer after 20 s; two of four mirrors killed | No round is missed, and the two lag alike. |
+| a client that stops for 80 s (new client only) | It gives the missed rounds within 2 s. |
+| 1,500 streams with seals that never read (new client only) | The server grows by 13 MB, and a watcher's lag stays near 100 ms or below. |
+| seven of eight mirrors killed, leaving the one of rank 7 | **Rounds stay about 400 ms late,** where the last release recovered in 30 s. |
+
+The last is the price of keeping the last sound stream, and lasts until a second mirror is back. Opening the new stream before closing the old would end it.
+
+No way was found to a forged round or a replaced seal. One defence is thinner, which is only argued: a watcher that is on time reads no `Date` header after its streams have opened.
+So a clock that drifts slow is corrected only by a new stream, or when a round is two blocks ahead of it at most.
