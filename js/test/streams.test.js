@@ -201,6 +201,21 @@ test("a stale stream does not keep a round back when the other dies", async () =
   atMost(await run(follow(new Client(chain, urls, { fetch, pinned: urls[0] }), 16)), 1000);
 });
 
+test("a watcher leaves a machine that is stuck behind its only URL, though its first doubt has reached that too", async () => {
+  const stuck = network({ servers: 1, lag: (_, round) => (round < 5 ? 20 : Infinity) });
+  const well = network({ servers: 1 });
+  // The balancer passes every request to the stuck one for a while.
+  const fetch = (address, init) => (since(12) ? well : stuck).fetch(address, init);
+  const lags = await run(follow(new Client(chain, well.urls, { fetch }), 60));
+  atMost(lags.slice(45), 30);
+});
+
+test("a watcher that begins on a stuck machine leaves it", async () => {
+  const [stuck, well] = [network({ servers: 1, lag: () => Infinity }), network({ servers: 1 })];
+  const fetch = (address, init) => (since(3) ? well : stuck).fetch(address, init);
+  atMost((await run(follow(new Client(chain, well.urls, { fetch }), 12))).slice(7), 30);
+});
+
 test("a repeat answers no hearing, so a watcher that a halt has made late asks every server", async () => {
   const end = +chain.due(150);
   const lag = (_, round) => (round <= 3 ? 20 : Math.max(20, end - chain.due(round)));
@@ -336,8 +351,8 @@ test("a watcher gives no certificate that a resume has replaced, though no round
 });
 
 /** A client of a mirror whose reads take 400 ms, and of one whose answers pass through `change`. */
-function besideLiar(change) {
-  const net = network({ servers: 2, sealless: true });
+function besideLiar(change, sealless = true) {
+  const net = network({ servers: 2, sealless });
   const fetch = async (address, options) => {
     if (address.startsWith(net.urls[1])) return change(address, await net.fetch(address, options));
     if (/epochs|rounds/.test(address)) await pause(400);
@@ -358,16 +373,18 @@ test("a watcher gives no replaced certificate, though the mirror that gave its s
   await run(follow(client, 5 * BLOCK));
 });
 
-test("a mirror that feigns a stall just before each block delays no round", async () => {
-  const head = () => GREETING.replace("data: 9 ", `data: ${Math.floor(chain.roundAt(Date.now()) / BLOCK) + 1} `);
-  const client = besideLiar((address, answer) => {
-    if (/epochs|rounds/.test(address)) return new Response("{}", { status: 404, headers: { "Retry-After": "1" } });
-    if (!address.includes("/stream")) return answer;
-    const transform = (piece, out) => out.enqueue(Buffer.concat([Buffer.from(head()), piece]));
-    return new Response(answer.body.pipeThrough(new TransformStream({ transform })), answer);
+for (const sealless of [true, false]) {
+  test(`a mirror that feigns a stall just before each block delays no round, ${sealless ? "without" : "with"} endless streams`, async () => {
+    const head = () => GREETING.replace("data: 9 ", `data: ${Math.floor(chain.roundAt(Date.now()) / BLOCK) + 1} `);
+    const client = besideLiar((address, answer) => {
+      if (/epochs|rounds/.test(address)) return new Response("{}", { status: 404, headers: { "Retry-After": "1" } });
+      if (!address.includes("/stream")) return answer;
+      const transform = (piece, out) => out.enqueue(Buffer.concat([Buffer.from(head()), piece]));
+      return new Response(answer.body.pipeThrough(new TransformStream({ transform })), answer);
+    }, sealless);
+    atMost((await run(follow(client, 4 * BLOCK))).slice(3), 250);
   });
-  atMost((await run(follow(client, 4 * BLOCK))).slice(3), 250);
-});
+}
 
 test("a handover that is to come delays no round and costs no request, though a server is silent", async (t) => {
   const { client, requests } = network({ servers: 4, silent: (server) => server === 3 });
