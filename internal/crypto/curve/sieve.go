@@ -9,11 +9,11 @@ import (
 )
 
 // sieveBits is how many secret subsets a [Sieve] has. Each misses a fault with a chance of at most a half.
-const sieveBits = 80
+const sieveBits = 128
 
 // A Sieve is a secret random weight for each of many points, by which it sums them and also sees that they are in
 // their group. Each bit of the weights picks a subset. If a point is outside the group, so is the sum of some subset,
-// and those sums give the weighted one by doubling. So both cost about ten additions for a point, and err at 2^-80.
+// and those sums give the weighted one by doubling. So both cost about fifteen additions for a point, and err at 2^-128.
 //
 // Every addition, doubling and test is gnark-crypto's, so readers may use it. journal/checking-history.md has more.
 type Sieve struct{ weights [][2]uint64 }
@@ -24,7 +24,7 @@ func NewSieve(count int) Sieve {
 	rand.Read(random)
 	for i := range weights {
 		weights[i][0] = binary.LittleEndian.Uint64(random[16*i:])
-		weights[i][1] = binary.LittleEndian.Uint64(random[16*i+8:]) >> (128 - sieveBits)
+		weights[i][1] = binary.LittleEndian.Uint64(random[16*i+8:])
 	}
 	return Sieve{weights}
 }

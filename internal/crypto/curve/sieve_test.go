@@ -17,7 +17,7 @@ func multiples(count int) (ones []curve.G1, twos []curve.G2) {
 }
 
 func TestASieveSumsUnderFreshWeights(t *testing.T) {
-	for _, count := range []int{1, 2, 80, 81, 700, 3000} {
+	for _, count := range []int{1, 2, 80, 128, 129, 700, 3000} {
 		ones, twos := multiples(count) // many are equal
 		sieve, weights, longest := curve.NewSieve(count), make([]curve.Scalar, count), 0
 		for i := range weights {
@@ -29,7 +29,7 @@ func TestASieveSumsUnderFreshWeights(t *testing.T) {
 		if !inG1 || !inG2 || one != curve.MultiExp1(ones, weights) || two != curve.MultiExp2(twos, weights) {
 			t.Errorf("%d points are summed wrongly", count)
 		}
-		if (count >= 80 && longest != 80) || curve.NewSieve(count).Weight(0) == weights[0] {
+		if (count >= 80 && longest != 128) || curve.NewSieve(count).Weight(0) == weights[0] {
 			t.Errorf("the weights have %d bits, or come again", longest)
 		}
 	}
@@ -39,7 +39,7 @@ func TestASieveSumsUnderFreshWeights(t *testing.T) {
 func TestASieveFindsEveryPointOutsideItsGroup(t *testing.T) {
 	small, outside := chaintest.SmallOrder(), chaintest.OutsideG2()
 	for try := range 24 {
-		count := []int{3, 80, 81, 200}[try%4]
+		count := []int{3, 128, 129, 200}[try%4]
 		ones, twos := multiples(count)
 		at := (count - 1) * (try / 4) / 5
 		ones[at] = curve.Add1(ones[at], small)
