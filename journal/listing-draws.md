@@ -27,4 +27,11 @@ and a year of empty ones 18 MB in 2,054 requests, so there the round trips decid
 ## Not done
 
 The tickets of a series or batch are not checked against the folder. Each receipt checks its own copy of the genesis, which takes 0.26 s at 120 members; the receipts share the cores, but not that work.
-A receipt's value is not compared with the mirrors', so retired keys could forge one for the true claim and round, as with `draw verify`.
+
+## What an attack found
+
+- **A list could be cut short, with status 0.** The first mirror alone said which round was the newest, and a hearing confirms an old seal as gladly as a new one. Only the line `complete` showed it.
+  Now every mirror is asked, as for an export. A list that is not final and ends over five minutes ago has status 3, unless it was asked to end where an export does.
+- **A receipt whose value stolen keys had signed was `valid`,** if its claim and round were the true ones. Now its value is compared with the source's, which costs a seal, a hearing and an opening for each receipt, or a tile.
+
+`cmd/tallyglass/draw_ledger_test.go` has both.

@@ -34,7 +34,7 @@ draws have none. A receipt's entrants or bets must lie beside it: under the same
 with another ending, or under any name if their folder has no other receipt.
 
 Exit status 1 means that something is invalid; 2, that the check could not be made;
-and 3, that a draw lacks a receipt that could be checked.`,
+and 3, that a draw lacks a receipt that could be checked, or that the source ends too early.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return verdict(f.run(cmd)) },
 	}
@@ -61,13 +61,14 @@ func (f *ledgerFlags) run(cmd *cobra.Command) error {
 	}
 	q.From, _ = f.from.times(chain)
 	_, q.To = f.to.times(chain)
+	asked := time.Now()
 	l, err := ledger.Read(cmd.Context(), chain, source, q)
 	if err != nil {
 		return err
 	}
 	rows := ledgerRows(chain, l)
 	if f.receipts != "" {
-		rows, err = withReceipts(cmd.Context(), beacon.Hash(chain.Hash()), l, rows, f.receipts)
+		rows, err = withReceipts(cmd.Context(), beacon.Hash(chain.Hash()), source, l, rows, f.receipts)
 	}
 	if err != nil {
 		return err
@@ -75,8 +76,18 @@ func (f *ledgerFlags) run(cmd *cobra.Command) error {
 	if err := f.report(chain, l, rows).print(cmd); err != nil {
 		return err
 	}
-	return verdictOnRows(rows)
+	err = verdictOnRows(rows)
+	end := chain.Due(chain.RoundsThrough(l.Height))
+	toExportsEnd := f.export != "" && q.To.IsZero()
+	if err == nil && !l.Final && !toExportsEnd && asked.Sub(end) > ledgerLag {
+		return pending{fmt.Errorf("the claims here end at %s, so later draws may be missing; "+
+			"ask another mirror, or bring the export up to date", end.Format(spec.TimeLayout))}
+	}
+	return err
 }
+
+// ledgerLag is how far a source may be behind this machine's clock. Beyond that, it may be hiding the newest draws.
+const ledgerLag = 5 * time.Minute
 
 func (f *ledgerFlags) source(cmd *cobra.Command) (*spec.Chain, ledger.Source, error) {
 	if (f.export == "") == (len(f.urls) == 0) {

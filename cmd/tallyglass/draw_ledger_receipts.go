@@ -41,7 +41,7 @@ type foundReceipt struct {
 
 // withReceipts returns a row for each receipt in a folder, and keeps those of the draws that have none.
 func withReceipts(
-	ctx context.Context, chain beacon.Hash, l *ledger.Ledger, rows []ledgerRow, dir string,
+	ctx context.Context, chain beacon.Hash, source ledger.Source, l *ledger.Ledger, rows []ledgerRow, dir string,
 ) (all []ledgerRow, _ error) {
 	found, err := findReceipts(dir)
 	if err != nil {
@@ -53,7 +53,7 @@ func withReceipts(
 	for i, receipt := range found {
 		checks.Go(func() error {
 			if ctx.Err() == nil {
-				checked[i] = receipt.check(chain, l, rows)
+				checked[i] = receipt.check(ctx, chain, source, l, rows)
 			}
 			return ctx.Err()
 		})
@@ -124,7 +124,9 @@ func planInFile(path string) (*draw.Plan, error) {
 }
 
 // check takes the ID from the list, and never from the receipt, which only says where to look.
-func (f foundReceipt) check(chain beacon.Hash, l *ledger.Ledger, rows []ledgerRow) ledgerRow {
+func (f foundReceipt) check(
+	ctx context.Context, chain beacon.Hash, source ledger.Source, l *ledger.Ledger, rows []ledgerRow,
+) ledgerRow {
 	if f.plan.Registration == nil {
 		return ledgerRow{Status: rowUnlisted, File: f.path, Why: "its draw was not registered"}
 	}
@@ -144,13 +146,17 @@ func (f foundReceipt) check(chain beacon.Hash, l *ledger.Ledger, rows []ledgerRo
 	row, entry := rows[i], l.Entries[i]
 	row.Status, row.File = rowValid, f.path
 	r, list, err := f.verify(draw.Trust{Chain: chain, Draw: beacon.DrawID(entry.ID)})
+	value, unknown := source.Value(ctx, entry.Round) // a receipt's own proof could be by retired keys
 	switch {
 	case errors.Is(err, spec.ErrInvalid): // a file that is only malformed may never have been a receipt
 		row.Status, row.Why = rowInvalid, err.Error()
 	case err != nil:
 		row.Status, row.Why = rowUnchecked, err.Error()
-	case !bytes.Equal(r.Stamp.Claim, entry.Claim.Bytes()) || r.Round.Number != entry.Round:
+	case !bytes.Equal(r.Stamp.Claim, entry.Claim.Bytes()) || r.Round.Number != entry.Round ||
+		(unknown == nil && r.Round.Randomness != beacon.Hash(value)):
 		row.Status, row.Why = rowInvalid, "its proof is of another history than the list"
+	case unknown != nil:
+		row.Status, row.Why = rowUnchecked, "its value could not be compared: "+unknown.Error()
 	case list == nil && f.plan.Entrants != nil:
 		row.Status, row.Why = rowUnchecked, "its numbers are right, but no file beside it has its bets"
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,7 +69,7 @@ func (f Folder) Shares(_ context.Context, epoch uint64) (*spec.EncryptedShares, 
 type Remote struct {
 	Chain   *spec.Chain
 	Servers []*upstream.Server
-	quick   *atomic.Int64 // the server that last answered
+	Quick   *atomic.Int64 // the server that last answered
 }
 
 // NewRemote returns a source that asks the first server first, and from then on the one that last answered.
@@ -94,7 +95,7 @@ func ask[T any](ctx context.Context, r Remote, get func(context.Context, *upstre
 		}
 		return answer{value: value}, err
 	}
-	a, err := Retrying(ctx, r.Servers, r.quick, fetch)
+	a, err := Retrying(ctx, r.Servers, r.Quick, fetch)
 	return a.value, cmp.Or(err, a.refusal)
 }
 
@@ -154,6 +155,31 @@ func (r Remote) Newest(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	return latest.Number, r.Chain.CheckRound(latest)
+}
+
+// Highest asks every server for its newest round, so that one which is behind cannot cut an export or a list short.
+func (r Remote) Highest(ctx context.Context) (uint64, error) {
+	c := r.Chain
+	held := func(ctx context.Context, s *upstream.Server) (uint64, error) {
+		last, err := upstream.Following(ctx, s, c, c.ExtendBy, func() (*spec.Round, error) { return s.LastStored(ctx, c) })
+		if err != nil {
+			return 0, err
+		} else if err := c.CheckRound(last); err != nil {
+			return 0, err
+		}
+		return last.Number, nil
+	}
+	var asking sync.WaitGroup
+	rounds := make([]uint64, len(r.Servers))
+	for i, s := range r.Servers {
+		asking.Go(func() { rounds[i], _ = held(ctx, s) }) // if all fail, they are asked again
+	}
+	asking.Wait()
+	if newest := slices.Max(rounds); newest > 0 {
+		r.Quick.Store(int64(slices.Index(rounds, newest)))
+		return newest, nil
+	}
+	return Retrying(ctx, r.Servers, r.Quick, held)
 }
 
 func (r Remote) Seals(ctx context.Context, from, count uint64) ([]*spec.Seal, error) {

@@ -35,7 +35,7 @@ func (j *Job) writeClaims(ctx context.Context, index spec.Index) error {
 		if err != nil {
 			return err
 		}
-		data, err := audit.Retrying(ctx, j.Servers, &j.quick, func(ctx context.Context, s *upstream.Server) ([]byte, error) {
+		data, err := audit.Retrying(ctx, j.Servers, j.Quick, func(ctx context.Context, s *upstream.Server) ([]byte, error) {
 			return fetchClaims(ctx, j.Chain, s, number, tile)
 		})
 		if err != nil {
@@ -129,6 +129,19 @@ func (e *Export) Header(ctx context.Context, height uint64) (spec.Header, error)
 		return spec.Header{}, err
 	}
 	return tiles[0].Blocks.Epochs[int(height-firstHeight(c, number))*c.EpochsPerBlock].Header, nil
+}
+
+// Value checks the tile of a round, and returns that round's randomness.
+func (e *Export) Value(ctx context.Context, round uint64) (spec.Hash, error) {
+	c := e.Chain
+	if _, last := c.RoundsOf(e.Index); round > last {
+		return spec.Hash{}, fmt.Errorf("this export ends with round %d", last)
+	}
+	tiles, err := e.checkBatch(ctx, c.TileOf(round), 1)
+	if err != nil {
+		return spec.Hash{}, err
+	}
+	return c.Randomness(round, tiles[0].Openings[(round-1)%uint64(c.RoundsPerTile())]), nil
 }
 
 // Claims returns the unchecked records of from one to count blocks.

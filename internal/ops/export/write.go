@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/gofrs/flock"
 
@@ -33,8 +31,7 @@ type Job struct {
 
 	folder Folder
 	held   listing
-	old    *spec.Index  // of the last run that finished, if that is known
-	quick  atomic.Int64 // the server that last gave a good tile
+	old    *spec.Index // of the last run that finished, if that is known
 }
 
 // Run writes only whole and verified files, and the index last. So it may be killed at any time, and run again.
@@ -140,7 +137,7 @@ func (j *Job) claim() (unlock func(), err error) {
 // plan returns the tiles that the folder is to hold.
 func (j *Job) plan(ctx context.Context) (index spec.Index, err error) {
 	c := j.Chain
-	newest, err := j.newest(ctx)
+	newest, err := j.Highest(ctx)
 	if err != nil {
 		return index, fmt.Errorf("the newest round: %w", err)
 	}
@@ -171,31 +168,6 @@ func (j *Job) plan(ctx context.Context) (index spec.Index, err error) {
 		return index, fmt.Errorf("%s reaches round %d, and the newest at these servers is %d", j.Dir, last, newest)
 	}
 	return index, nil
-}
-
-// newest asks every server, so that one which is behind cannot cut the export short.
-func (j *Job) newest(ctx context.Context) (uint64, error) {
-	c := j.Chain
-	held := func(ctx context.Context, s *upstream.Server) (uint64, error) {
-		r, err := upstream.Following(ctx, s, c, c.ExtendBy, func() (*spec.Round, error) { return s.LastStored(ctx, c) })
-		if err != nil {
-			return 0, err
-		} else if err := c.CheckRound(r); err != nil {
-			return 0, err
-		}
-		return r.Number, nil
-	}
-	var asking sync.WaitGroup
-	rounds := make([]uint64, len(j.Servers))
-	for i, s := range j.Servers {
-		asking.Go(func() { rounds[i], _ = held(ctx, s) }) // if all fail, they are asked again
-	}
-	asking.Wait()
-	if newest := slices.Max(rounds); newest > 0 {
-		j.quick.Store(int64(slices.Index(rounds, newest)))
-		return newest, nil
-	}
-	return audit.Retrying(ctx, j.Servers, &j.quick, held)
 }
 
 // writeTiles works from the newest down. That one has a hearing, and its hashes then fix each tile before it.
@@ -260,7 +232,7 @@ func (j *Job) fetch(ctx context.Context, number uint64, checked bool) (*spec.Til
 			return tile, err
 		})
 	}
-	tile, err := audit.Retrying(ctx, j.Servers, &j.quick, from)
+	tile, err := audit.Retrying(ctx, j.Servers, j.Quick, from)
 	if err != nil {
 		return nil, fmt.Errorf("tile %d: %w", number, err)
 	}

@@ -21,6 +21,8 @@ type Source interface {
 	Heights(ctx context.Context) (first, last uint64, err error)
 	// Header returns a verified header of a sealed block.
 	Header(ctx context.Context, height uint64) (spec.Header, error)
+	// Value returns the verified randomness of a round.
+	Value(ctx context.Context, round uint64) (spec.Hash, error)
 	// Claims returns the records of from one to count blocks, which are not yet believed.
 	Claims(ctx context.Context, from, count uint64) ([]*registry.Record, error)
 }

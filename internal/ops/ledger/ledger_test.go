@@ -61,6 +61,10 @@ func (m memory) Header(_ context.Context, height uint64) (spec.Header, error) {
 	return m.Seal(height).Epochs[0].Header, nil
 }
 
+func (memory) Value(context.Context, uint64) (spec.Hash, error) {
+	return spec.Hash{}, errors.ErrUnsupported
+}
+
 func (m memory) Claims(_ context.Context, from, count uint64) (records []*registry.Record, _ error) {
 	for height := from; height < from+min(count, 7); height++ {
 		r := chaintest.Must(registry.ParseRecord(m.Record(height).Bytes()))
