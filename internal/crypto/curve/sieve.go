@@ -13,7 +13,7 @@ const sieveBits = 128
 
 // A Sieve is a secret random weight for each of many points, by which it sums them and also sees that they are in
 // their group. Each bit of the weights picks a subset. If a point is outside the group, so is the sum of some subset,
-// and those sums give the weighted one by doubling. So both cost about fifteen additions for a point, and err at 2^-128.
+// and those sums give the weighted one by doubling. So both cost about 15 additions for a point, and err at 2^-128.
 //
 // Every addition, doubling and test is gnark-crypto's, so readers may use it. journal/checking-history.md has more.
 type Sieve struct{ weights [][2]uint64 }
