@@ -67,7 +67,12 @@ func (d descriptor) set(option, value int) error {
 }
 
 func (d descriptor) freeze() error { return d.set(unix.TCP_REPAIR, unix.TCP_REPAIR_ON) }
-func (d descriptor) thaw() error   { return d.set(unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP) }
+
+// thaw also sets SO_REUSEADDR, which leaving that mode clears. The mirror could otherwise not listen after a restart.
+func (d descriptor) thaw() error {
+	return errors.Join(d.set(unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP),
+		unix.SetsockoptInt(int(d), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+}
 
 func (d descriptor) numbers() (ours, theirs uint32, err error) {
 	const receiving, sending = 1, 2
