@@ -51,7 +51,7 @@ func (k *keeper) admit(session uint64, o *handoff.Offer, c socket) (outcome stri
 	state, err := c.state()
 	client := state.remote.Addr()
 	switch {
-	case !found:
+	case !found || o.At.Round == 0: // until a round has come there is none to repeat, or to go on from
 		return offerPosition
 	case err != nil:
 		return offerBusy

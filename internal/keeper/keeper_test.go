@@ -386,6 +386,18 @@ func TestWhatCannotBeParkedIsRefusedUntouched(t *testing.T) {
 	}
 }
 
+// With no round, there is nothing to repeat, and a mirror that restarts would go on with its latest.
+func TestNoStreamIsParkedBeforeTheFirstRound(t *testing.T) {
+	inWorld(t, 1, 64, 1000, func(w *world) {
+		w.session, _, _ = w.greet(&handoff.Hello{Silence: silence})
+		w.at = spec.StreamPosition{}
+		chaintest.Must(0, w.extend(w.session, &handoff.Entry{Event: []byte("a head")}))
+		if got := w.newClient("10.0.0.1").offer(0); got != offerPosition {
+			t.Error(got)
+		}
+	})
+}
+
 func TestStreamsGetRepeatsWhileTheMirrorIsAwayAndThenGoOn(t *testing.T) {
 	inWorld(t, 1, 64, 1000, func(w *world) {
 		c, old := w.park("10.0.0.1", 0), w.session
