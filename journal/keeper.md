@@ -27,7 +27,7 @@ A wrong record number fails it, and taking silence for a refusal fails the sessi
 | A SYN draws an acknowledgement. | It draws nothing. | The stream's next frame has the same effect within a period, and a forged SYN then costs no frame. |
 | A restarted mirror goes on at the last piece. | It also compares a hash of the seal's pieces so far. | A mirror with an empty store may come back with another certificate. Sending that seal again every time would cost up to 11 sweeps. |
 
-Ranks are swept in order, but with no pause between them. A stream that stays in the kernel is offered again after 1, 2, 4 and up to 256 events.
+Ranks are swept in order, but with no pause between them. A stream that stays in the kernel is offered again after 1, 2, 4 and up to 32 events.
 
 ## Figures
 

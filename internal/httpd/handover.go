@@ -19,7 +19,7 @@ type sending struct {
 	last    []byte        // empty if it was long, or came before the connection's last answer
 	cut     bool
 
-	misses, skips int // a stream that stays is offered again after twice as many events
+	misses, skips int // a stream that stays is offered again after twice as many events, up to 32
 }
 
 // A keyLog learns a connection's sending secret. The suite with SHA-384 has a longer one, and is left out.
@@ -63,7 +63,7 @@ func (c *Conn) HandOver(by time.Time, offer func(socket int, keys handoff.Keys) 
 	if s.skips >= 0 || len(s.last) == 0 || c.Abandoned() {
 		return true
 	}
-	s.skips, s.misses = 1<<s.misses-1, min(s.misses+1, 8)
+	s.skips, s.misses = 1<<s.misses-1, min(s.misses+1, 5)
 	c.Detach()
 	for pause := 2 * time.Millisecond; c.socket.Unsent() > 0; pause = min(2*pause, 32*time.Millisecond) {
 		if time.Until(by) < pause || !c.Pause(pause) {

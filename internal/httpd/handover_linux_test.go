@@ -36,13 +36,13 @@ func TestTLSWritesAgainOnlyAfterARefusal(t *testing.T) {
 }
 
 func TestAStreamThatStaysIsOfferedEverMoreRarely(t *testing.T) {
-	for way, want := range map[string]int{"TLS": 6, "plain": 0, "TLS unpolled": 0} {
+	for way, want := range map[string]int{"TLS": 12, "plain": 0, "TLS unpolled": 0} {
 		offers := make(chan bool, 64)
 		s := startServer(t, way, func(s *testServer) {
 			s.HandsOver = true
 			s.hook = func(c *Conn) {
 				c.BeginStream(false, NewPiece([]byte("x")), "")
-				for range 63 {
+				for range 255 { // after 1, 2, 4, 8 and 16 events, and then after each 32
 					c.HandOver(time.Now().Add(time.Minute), func(int, handoff.Keys) bool { offers <- true; return true })
 				}
 			}
