@@ -1,8 +1,9 @@
 package keeper
 
 import (
+	"errors"
 	"net/netip"
-	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/cilium/ebpf"
@@ -11,9 +12,13 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
+// needRoot also skips for a root that is confined, as in a container.
 func needRoot(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("it needs root")
+	c := new(card)
+	defer c.close()
+	err := errors.Join(c.makeMaps(1), exec.Command("unshare", "--net", "--mount", "ip", "link", "set", "lo", "up").Run())
+	if err != nil {
+		t.Skip("it needs root, ip and unshare:", err)
 	}
 }
 
