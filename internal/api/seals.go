@@ -31,6 +31,7 @@ func newsOf(committee, serial uint64) uint64 { return committee<<serialBits | se
 type sealEvents struct {
 	height, replaced uint64 // the second is the store's count, from before the seal was read
 	events           [][]byte
+	hashes           []spec.Hash // of the events before each
 }
 
 // A sealSlot is to seals what a [roundSlot] is to rounds.
@@ -88,13 +89,14 @@ func (s *server) fillSeal(slot *sealSlot, height uint64) (*sealEvents, error) {
 	if seal := s.heldSeal(slot, height); seal != nil {
 		return seal, nil
 	}
-	rendered := &sealEvents{height: height, replaced: s.Store.Replaced()}
+	rendered := &sealEvents{height: height, replaced: s.Store.Replaced(), hashes: make([]spec.Hash, 1)}
 	seal, err := s.Store.Seal(height)
 	if err != nil {
 		return nil, err
 	}
-	for _, piece := range spec.SealPieces(height, seal.Bytes()) {
+	for i, piece := range spec.SealPieces(height, seal.Bytes()) {
 		rendered.events = append(rendered.events, piece.Event())
+		rendered.hashes = append(rendered.hashes, spec.HashPieces(rendered.hashes[i], rendered.events[i]))
 	}
 	slot.held.Store(rendered)
 	return rendered, nil
@@ -148,6 +150,12 @@ func (s *stream) tellSeals(end spec.PiecePlace) bool {
 
 // park offers the stream to [Config.Park], if it has been sent all that is due.
 func (s *stream) park(head store.Head, due *release) bool {
-	return s.Park != nil && s.next == head.Round+1 && s.piece == due.end &&
-		s.Park(s.conn, s.rank, spec.StreamPosition{Round: head.Round, Piece: s.piece, Committee: s.told.id})
+	if s.Park == nil || s.next != head.Round+1 || s.piece != due.end {
+		return false
+	}
+	at := spec.StreamPosition{Round: head.Round, Piece: s.piece, Committee: s.told.id}
+	if s.piece.Index > 0 {
+		at.Pieces = s.seal.hashes[s.piece.Index]
+	}
+	return s.Park(s.conn, s.rank, at)
 }

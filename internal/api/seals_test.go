@@ -126,3 +126,31 @@ func TestOnlyAStreamThatIsCaughtUpIsOfferedForParking(t *testing.T) {
 		}
 	})
 }
+
+// Whoever parks a stream goes on with the pieces of another that is at the same position.
+func TestStreamsWithPartsOfTwoSealsAtOneHeightAreAtTwoPositions(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		offers := make(chan spec.StreamPosition, 9)
+		s := start(t, func(c *api.Config) {
+			c.Park = func(_ *httpd.Conn, _ uint8, at spec.StreamPosition) bool { offers <- at; return true }
+		})
+		s.Seal(3)
+		chaintest.Must(0, s.Store.PutSeals(network.OtherSeal(4)))
+		s.Open(4)
+		time.Sleep(network.Period() / 2)
+		for _, seal := range []*spec.Seal{network.OtherSeal(4), network.Seal(4)} {
+			synctest.Wait()
+			c := newStreamer(t, s.URL).open("seals=true", "1.1")
+			got, _ := io.ReadAll(c.in)
+			want := spec.StreamPosition{Round: 4, Piece: spec.PiecePlace{Height: 4, Index: 2}, Committee: network.Newest().ID()}
+			for _, event := range piecesOf(seal)[:2] {
+				want.Pieces = spec.HashPieces(want.Pieces, []byte(event))
+			}
+			if at := <-offers; at != want || !strings.HasSuffix(string(got), strings.Join(piecesOf(seal)[:2], "")) {
+				t.Errorf("it offered %+v, after\n%s", at, got)
+			}
+			chaintest.Must(0, s.Store.PutSeals(network.Seal(5)))
+			chaintest.Must(0, s.Store.PutSeals(network.Seal(4)))
+		}
+	})
+}

@@ -72,11 +72,11 @@ type keeper struct {
 
 	mu       sync.Mutex // is held to extend the log, too
 	hello    handoff.Hello
-	session  uint64        // counts them; only the newest may add entries
-	mark     handoff.Mark  // of the newest entry; while its round is 0, any may follow
-	copy     []byte        // of that round
-	copiedAt time.Duration // or last repeated
-	heardAt  time.Duration // that the mirror keeps up
+	session  uint64              // counts them; only the newest may add entries
+	mark     spec.StreamPosition // of the newest entry; while its round is 0, any may follow
+	copy     []byte              // of that round
+	copiedAt time.Duration       // or last repeated
+	heardAt  time.Duration       // that the mirror keeps up
 }
 
 func newKeeper(c Config, d device, slots []slot, outlets []outlet) *keeper {
@@ -93,11 +93,11 @@ func newKeeper(c Config, d device, slots []slot, outlets []outlet) *keeper {
 func (k *keeper) clock() time.Duration { return time.Since(k.started) }
 
 // greet begins a session.
-func (k *keeper) greet(h *handoff.Hello) (session uint64, at handoff.Mark, err error) {
+func (k *keeper) greet(h *handoff.Hello) (session uint64, at spec.StreamPosition, err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.table.held() == 0 {
-		k.mark = handoff.Mark{}
+		k.mark = spec.StreamPosition{}
 	} else if h.Chain != k.hello.Chain {
 		k.draining.Store(true)
 		return 0, at, errors.New("the mirror has another chain than the parked streams, so they are being reset")
@@ -127,7 +127,7 @@ func (k *keeper) extend(session uint64, e *handoff.Entry) error {
 		k.copy, k.copiedAt = slices.Clone(e.Event), k.heardAt
 	}
 	k.mark = e.Mark
-	k.add(e.Event, entry{session: session, position: e.Mark.StreamPosition})
+	k.add(e.Event, entry{session: session, position: e.Mark})
 	return nil
 }
 

@@ -64,7 +64,7 @@ func (w *world) publish(size int) {
 	w.at.Round++
 	event := fmt.Appendf(nil, "%0*d", size, w.at.Round)
 	w.events = append(w.events, event)
-	if err := w.extend(w.session, &handoff.Entry{Mark: handoff.Mark{StreamPosition: w.at}, Event: event}); err != nil {
+	if err := w.extend(w.session, &handoff.Entry{Mark: w.at, Event: event}); err != nil {
 		w.t.Fatal(err)
 	}
 }
@@ -403,7 +403,7 @@ func TestStreamsGetRepeatsWhileTheMirrorIsAwayAndThenGoOn(t *testing.T) {
 		c, old := w.park("10.0.0.1", 0), w.session
 		pass(50 * time.Second)
 		session, mark, err := w.greet(&handoff.Hello{Silence: silence})
-		if len(c.read) != 22 || mark.StreamPosition != w.at || err != nil {
+		if len(c.read) != 22 || mark != w.at || err != nil {
 			t.Fatalf("%d repeats; %v, %v", len(c.read), mark, err)
 		}
 		mark.Round += 2

@@ -4,11 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,7 +106,7 @@ func (p *parking) feed(ctx context.Context) error {
 		event = append(event, line...)
 		if len(line) == 1 && err == nil {
 			event, err = nil, f.take(event)
-			p.fed.Store(new(f.mark.StreamPosition))
+			p.fed.Store(new(f.mark))
 		}
 	}
 	return err
@@ -116,7 +114,7 @@ func (p *parking) feed(ctx context.Context) error {
 
 // A feeder turns a stream's events into entries. It leaves out what the log had from an earlier session.
 type feeder struct {
-	mark handoff.Mark
+	mark spec.StreamPosition
 	add  func(handoff.Entry) error
 
 	// These are for the seal that the log has only a part of.
@@ -159,7 +157,10 @@ func (f *feeder) takePiece(piece spec.SealPiece, event []byte) error {
 	} else if piece.Index == 0 {
 		f.held, f.pieces = nil, spec.Hash{}
 	}
-	f.pieces = sha256.Sum256(slices.Concat(f.pieces[:], event))
+	f.pieces = spec.HashPieces(f.pieces, event)
+	if piece.Next().Index == 0 {
+		f.pieces = spec.Hash{}
+	}
 	e := handoff.Entry{Mark: f.mark, Event: event}
 	e.Mark.Piece, e.Mark.Pieces = piece.Next(), f.pieces
 	f.held = append(f.held, e)

@@ -2,6 +2,7 @@ package spec
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
 	"slices"
@@ -77,4 +78,10 @@ type StreamPosition struct {
 	Round     uint64     // the newest that it has been sent
 	Piece     PiecePlace // the next that it will be sent
 	Committee Hash       // in its last head
+	// Pieces is from [HashPieces], for those that it has of an unfinished seal, and otherwise zero.
+	// A resume may replace that seal, and a server that has lost its store may come back with another certificate.
+	Pieces Hash
 }
+
+// HashPieces adds a piece's event to the hash of those before it, which is zero for the first.
+func HashPieces(before Hash, event []byte) Hash { return sha256.Sum256(append(before[:], event...)) }

@@ -39,20 +39,12 @@ type Hello struct {
 // A Welcome says where the log goes on.
 type Welcome struct {
 	Version uint32
-	Mark    Mark // of the newest entry, or zero if no stream is parked
-}
-
-// A Mark is all that a stream has been told, once it has had an entry.
-type Mark struct {
-	spec.StreamPosition
-	// Pieces is a hash of those that it has of an unfinished seal. A mirror that has lost its store may come
-	// back with another certificate for that seal.
-	Pieces spec.Hash
+	Mark    spec.StreamPosition // of the newest entry, or zero if no stream is parked
 }
 
 // An Entry is the log's next event. One with no event only says that the mirror keeps up.
 type Entry struct {
-	Mark  Mark // if its round is new, the event is that round's copy
+	Mark  spec.StreamPosition // if its round is new, the event is that round's copy
 	Event []byte
 }
 
