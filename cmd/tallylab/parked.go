@@ -61,9 +61,9 @@ and the faults, at an --uplink-mbit that the crowd can take. The other, with --r
 	f.IntSliceVar(&c.CrowdCores, "crowd-cores", nil, "the `cores` of the crowd (default: all others)")
 	f.IntVar(&c.Mbit, "uplink-mbit", 25000, "the keeper's pace")
 	f.IntVar(&c.Streams, "streams", 2000, "clients that stay")
-	f.IntVar(&c.Real, "real", 0, "once all are parked, a kernel program stands in for all but this many (default: for none)")
+	f.IntVar(&c.Real, "real", 0, "a kernel program stands in for all parked clients but this many (default: for none)")
 	f.IntVar(&c.Churn, "churn", 0, "further clients a second, each of which stays for 5 s")
-	f.Float64Var(&c.Loss, "loss", 0, "the `percentage` of packets that is lost each way, once all are parked")
+	f.Float64Var(&c.Loss, "loss", 0, "the `percentage` of packets that is lost each way by parked clients")
 	f.Uint64Var(&c.Rounds, "rounds", 30, "rounds to measure at first, and after each fault; a seal comes in each 30")
 	f.StringSliceVar(&c.Faults, "faults", nil, "restart or crash of the mirror, an outage of 10 s, or the death of both servers")
 	cmd.AddCommand(&cobra.Command{

@@ -17,7 +17,7 @@ type Config struct {
 	Mbit        int
 
 	Streams int
-	// Real, unless it is 0, is how many clients go on reading once all are parked. For the others a kernel
+	// Real, unless it is 0, is how many clients go on reading once they are parked. For the others a kernel
 	// program stamps and acknowledges frames, since a million kernel sockets would be later than the keeper.
 	Real   int
 	Churn  int     // further clients a second, each of which stays for visit

@@ -13,7 +13,7 @@ import (
 	"tallyglass.example/tallyglass/lab/load"
 )
 
-// A phantom stands in for the client whose address is its index, once it is active.
+// An active phantom stands in for the client whose address is its index, from the keeper's first frame on.
 type phantom struct {
 	heard   atomic.Int64 // when the last copy of a round came in order, by the monotonic clock
 	expects uint32       // 0 until its first frame
@@ -22,7 +22,7 @@ type phantom struct {
 
 type phantoms []phantom
 
-// attachPhantoms lets all frames pass at first. A program on the far side also gives it receiving threads of its own.
+// attachPhantoms activates none. A program on the far side also gives it receiving threads of its own.
 func (c *Cable) attachPhantoms(count, copySize int, loss float64) (phantoms, link.Link, error) {
 	const size = int(unsafe.Sizeof(phantom{}))
 	array, err := ebpf.NewMap(&ebpf.MapSpec{
@@ -54,6 +54,7 @@ func phantomCode(array *ebpf.Map, copySize int, loss float64) (code asm.Instruct
 		drop, pass, bounce                                     = 1, 2, 3
 		ipAt, lengthAt, sourceAt, destinationAt, tcpAt, dataAt = 14, 16, 26, 30, 34, 66
 		seqAt, ackAt, recordOverhead                           = tcpAt + 4, tcpAt + 8, 22
+		idAt, windowAt, keepersWindow                          = ipAt + 4, tcpAt + 14, 4096
 		moreDigits                                             = 4
 		heard, expects, active                                 = 0, 8, 12
 	)
@@ -65,6 +66,9 @@ func phantomCode(array *ebpf.Map, copySize int, loss float64) (code asm.Instruct
 		asm.Mov.Reg(asm.R2, asm.R6), asm.Add.Imm(asm.R2, dataAt), asm.JGT.Reg(asm.R2, asm.R3, "pass"))
 	number(asm.R2, ipAt-2, asm.Half)
 	add(asm.JNE.Imm(asm.R2, 0x0800, "pass"))
+	number(asm.R2, idAt, asm.Half) // the mirror's kernel counts these, and has other windows
+	number(asm.R3, windowAt, asm.Half)
+	add(asm.JNE.Imm(asm.R2, 0, "pass"), asm.JNE.Imm(asm.R3, keepersWindow, "pass"))
 	number(asm.R2, destinationAt, asm.Word)
 	add(asm.Sub.Imm(asm.R2, firstAddress), asm.StoreMem(asm.RFP, -8, asm.R2, asm.Word), asm.LoadMapPtr(asm.R1, array.FD()),
 		asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, -8), asm.FnMapLookupElem.Call(), asm.JEq.Imm(asm.R0, 0, "pass"),

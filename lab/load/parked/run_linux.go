@@ -70,18 +70,18 @@ func Run(ctx context.Context, c Config, out io.Writer) (err error) {
 		return err
 	}
 	defer attached.Close()
+	if c.Real > 0 { // from the start, or reading rounds would take the cores that the crowd needs for its handshakes
+		r.phantoms = all[c.Real:]
+	}
+	for i := range r.phantoms {
+		r.phantoms[i].active.Store(1)
+	}
 	if _, err := r.Far.receiveOn(c.CrowdCores); err != nil {
 		return err
 	} else if err := errors.Join(r.startKeeper(), r.startMirror()); err != nil {
 		return err
 	} else if err := r.admit(); err != nil {
 		return err
-	}
-	if c.Real > 0 {
-		r.phantoms = all[c.Real:]
-	}
-	for i := range r.phantoms {
-		r.phantoms[i].active.Store(1)
 	}
 	if c.Loss > 0 {
 		mend, err := r.Lose(c.Loss)
@@ -138,7 +138,7 @@ func (r *run) admit() error {
 }
 
 // awaitAll returns once every client is parked, and has the round that was the newest a period ago. Those that
-// will be phantoms need only some round, since the keeper's pace is too fast for their kernel.
+// have phantoms need only some round, since they read no more once they are parked.
 func (r *run) awaitAll(patience time.Duration) error {
 	progress := rate.Sometimes{Interval: 20 * time.Second}
 	for best, bestAt := 0, time.Now(); delay.Sleep(r.ctx, r.Period/4); {
