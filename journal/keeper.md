@@ -56,7 +56,31 @@ So **expect a host's death to miss 90 s for a million:** at that rate they need 
 - With `tallylab origin` as the beacon, a mirror holds each seal back for want of its block, and then sends it whole. The laboratory now deals real blocks. A seal that is really late still costs the next round 11 sweeps.
 - A stream can be offered before the same broadcast has reached the log, and was then refused. The offer now waits for that.
 
+## An independent attack
+
+It found no way to make one nonce seal two texts. It found these faults, each of which now has a test:
+
+- **A mirror could not listen after a restart.** Leaving `TCP_REPAIR` clears `SO_REUSEADDR`. So one stream that the keeper had given back could hold the port for a minute, after which the keeper resets all. The keeper now sets it again.
+- **A stream could get pieces of two seals.** If a resume replaced a seal that was half sent, a new stream and the log were at one position with different bytes. The hash of the pieces is now part of every position.
+- **A stream that was parked before round 1 got no sign of life,** and could have missed rounds after a restart. It now stays in the kernel until then.
+- **Eight missed offers left a stream in the kernel for 256 events,** or six minutes, though they may only have met a busy moment. The most is now 32.
+
+These held, with real processes and a period of 250 ms:
+
+| what was tried | result |
+| --- | --- |
+| Chromium's `EventSource`: a crash of the mirror, which came back empty, with 5% loss; then 45 s, a drain, and a new keeper | 318 rounds with no gap; it reconnected once, at the drain |
+| OpenSSL asks for a change of keys before its request, or after it is parked | It stays in the kernel, or is reset. One that changes only its own key is parked. |
+| 300 earlier answers on the connection, and a request sent behind the stream's | parked, and every byte read |
+| the keeper paused for 8 s, and for 35 s | Parked streams caught up. One that was being offered was ended. |
+| five handovers and three crashes of the mirror, with over 90 streams | no stream broken, and each new head came |
+
+**Admission has no one hot spot.** On two crowded cores, each of 12,000 clients cost the mirror 1.2 ms, the keeper 0.35 and the crowd 1.6, rounds included.
+The mirror spent 34% on the handshake, 21% on switching threads, 11% on seals and 7% on the offer. At that cost eight cores admit about 5,500 a second (calculated), which is what the large runs began with.
+The keeper's one thread takes about 130 µs an offer there, so it would be the next limit.
+The later fall is probably the crowd's, which read every round while it dialled. With `--real`, a phantom now takes over at the keeper's first frame. That gain is not measured.
+
 ## Not shown
 
-A real card, browsers against this code, Windows, Apple's systems, and the unit under a running systemd. The keeper did start with only its three capabilities, with XDP and with tc.
+A real card, Firefox against this code, a resume with real parked streams, Windows, Apple's systems, and the unit under a running systemd. The keeper did start with only its three capabilities, with XDP and with tc.
 Without `CAP_PERFMON` the kernel hardens its program against speculation, and the laboratory runs it as root, so acknowledgements may cost more than it shows. Nothing has been timed beside Nchan.
