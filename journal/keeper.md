@@ -73,6 +73,7 @@ These held, with real processes and a period of 250 ms:
 | OpenSSL asks for a change of keys before its request, or after it is parked | It stays in the kernel, or is reset. One that changes only its own key is parked. |
 | 300 earlier answers on the connection, and a request sent behind the stream's | parked, and every byte read |
 | the keeper paused for 8 s, and for 35 s | Parked streams caught up. One that was being offered was ended. |
+| 20,000 forged packets with a stream's addresses and ports, at XDP and at tc | It went on. |
 | five handovers and three crashes of the mirror, with over 90 streams | no stream broken, and each new head came |
 
 **Admission has no one hot spot.** On two crowded cores, each of 12,000 clients cost the mirror 1.2 ms, the keeper 0.35 and the crowd 1.6, rounds included.

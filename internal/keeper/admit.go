@@ -48,14 +48,14 @@ func isRefusal(outcome string) bool { return outcome != offerParked && outcome !
 // admit parks a stream if it can. Nothing is sealed before the last step, after which nothing is refused.
 func (k *keeper) admit(session uint64, o *handoff.Offer, c socket) (outcome string) {
 	next, start, found := k.log.Load().after(session, o.At)
+	if !found || o.At.Round == 0 { // until a round has come there is none to repeat, or to go on from
+		return offerPosition
+	}
 	state, err := c.state()
 	client := state.remote.Addr()
-	switch {
-	case !found || o.At.Round == 0: // until a round has come there is none to repeat, or to go on from
-		return offerPosition
-	case err != nil:
+	if err != nil {
 		return offerBusy
-	case state.segment < spec.MaxEventSize+recordOverhead || !k.device.reaches(state.local.Addr(), client):
+	} else if state.segment < spec.MaxEventSize+recordOverhead || !k.device.reaches(state.local.Addr(), client) {
 		return offerPath
 	}
 	sealer, record, ok := newSealer(o.Keys)
