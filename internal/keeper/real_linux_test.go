@@ -103,6 +103,9 @@ func newRig(t *testing.T) *rig {
 	needRoot(t)
 	t.Parallel()
 	p := spec.Params{StartMS: time.Now().UnixMilli(), PeriodMS: 250, RoundsPerEpoch: 2, EpochsPerBlock: 4, LookaheadMS: 6000}
+	if testing.Short() { // as under the race detector, where a round costs the beacon 60 ms, and it must get on time
+		p.PeriodMS, p.LookaheadMS = 3*p.PeriodMS, 3*p.LookaheadMS
+	}
 	dir := chaintest.Must(os.MkdirTemp("", "keeper")) // a socket's path must be short
 	r := &rig{Stage: chaintest.Must(parked.NewStage(dir, chaintest.New(1, 4, p), 2)), t: t}
 	stop := r.watchWire()
