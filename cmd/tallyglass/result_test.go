@@ -21,7 +21,7 @@ import (
 
 // withoutResult are the commands that take no --json.
 var withoutResult = []string{
-	"member", "mirror", "relay", "devnet", // they serve until they are stopped
+	"member", "mirror", "relay", "keeper", "devnet", // they serve until they are stopped
 	"lock", "unlock", "draw stream", // they write a file's own bytes
 	"ticket take-over",                                 // it only changes a folder
 	"draw", "ticket", "game", "match", "keys", "setup", // they only name their steps
