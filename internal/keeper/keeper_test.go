@@ -64,7 +64,7 @@ func (w *world) publish(size int) {
 	w.at.Round++
 	event := fmt.Appendf(nil, "%0*d", size, w.at.Round)
 	w.events = append(w.events, event)
-	if err := w.extend(w.session, &handoff.Entry{Mark: handoff.Mark{StreamPosition: w.at}, Event: event}); err != nil {
+	if err := w.extend(w.session, &handoff.Entry{Mark: w.at, Event: event}); err != nil {
 		w.t.Fatal(err)
 	}
 }
@@ -386,12 +386,24 @@ func TestWhatCannotBeParkedIsRefusedUntouched(t *testing.T) {
 	}
 }
 
+// With no round, there is nothing to repeat, and a mirror that restarts would go on with its latest.
+func TestNoStreamIsParkedBeforeTheFirstRound(t *testing.T) {
+	inWorld(t, 1, 64, 1000, func(w *world) {
+		w.session, _, _ = w.greet(&handoff.Hello{Silence: silence})
+		w.at = spec.StreamPosition{}
+		chaintest.Must(0, w.extend(w.session, &handoff.Entry{Event: []byte("a head")}))
+		if got := w.newClient("10.0.0.1").offer(0); got != offerPosition {
+			t.Error(got)
+		}
+	})
+}
+
 func TestStreamsGetRepeatsWhileTheMirrorIsAwayAndThenGoOn(t *testing.T) {
 	inWorld(t, 1, 64, 1000, func(w *world) {
 		c, old := w.park("10.0.0.1", 0), w.session
 		pass(50 * time.Second)
 		session, mark, err := w.greet(&handoff.Hello{Silence: silence})
-		if len(c.read) != 22 || mark.StreamPosition != w.at || err != nil {
+		if len(c.read) != 22 || mark != w.at || err != nil {
 			t.Fatalf("%d repeats; %v, %v", len(c.read), mark, err)
 		}
 		mark.Round += 2
