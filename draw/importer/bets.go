@@ -42,6 +42,8 @@ func (r *reading) betsIn(rows []row, tickets map[string]int) []Entry {
 	doubt := func(row) error { return nil }
 	if lotto.isKeno && !r.former {
 		doubt = lotto.kenoDoubts(rows)
+	} else if r.game.Lotto.System > 0 {
+		doubt = lotto.strayDoubts(rows)
 	}
 	isRepeated, hasEarlier := r.repeatedIn(rows), len(tickets) > 0
 	for at, w := range rows {
@@ -54,8 +56,8 @@ func (r *reading) betsIn(rows []row, tickets map[string]int) []Entry {
 			(unfit != nil && !r.admits(w, "name", "the bet "+unfit.Error(), "")) {
 			continue
 		}
-		_, _, fault := lotto.read(spare, name)
-		if fault == nil {
+		marked, _, fault := lotto.read(spare, name)
+		if fault == nil && lotto.mayStray(marked) {
 			fault = doubt(w)
 		}
 		if fault == nil && !isRepeated[at] && !hasEarlier {

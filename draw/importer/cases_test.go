@@ -348,6 +348,19 @@ func addGames(add adder) {
 	addKeno("a keno's ordinals.csv", "Ticket,1st,2nd,3rd\nK1,3,11,17\n", "K1,3,11,17 1 | dropped 1", 1)
 	addKeno("a keno's title.txt", "Friday night keno\nK1 3 11\n", "K1 3 11 1 | dropped 1", 1)
 	add("a sound keno.csv", "Ticket,N1,N2,N3\n1,3,11, 4\n2,5,,\n", "1,3,11, 4 1, 2,5,, 1 | header 1", ofEighty, Answers{Rest: "drop"})
+	ofLotto := func(l draw.Lotto, drums ...draw.Drum) draw.Rules {
+		return draw.Rules{Method: draw.Drums, Drums: drums, Lotto: l}
+	}
+	staked, ofNine := ofLotto(draw.Lotto{Stakes: true}, drum(20, 1, 80, true)), drum(2, 1, 9, true)
+	system, withStars := ofLotto(draw.Lotto{System: 4}, ofNine), ofLotto(draw.Lotto{System: 4, Stakes: true}, ofNine, ofNine)
+	add("a staked keno's dates.csv", "K1,9/1/27,3,11,x2\nK2,3,11 x2\n", "? bet 1", staked)
+	add("a staked keno's lines.csv", "Ticket,Line,N1,N2,Stake\nK1,1,3,11,x2\n", "? header 1, bet 2", staked)
+	add("a sound staked keno.csv", "Ticket,N1,N2,Stake\nK1,3,11,x2\n", "? header 1", staked)
+	add("system bets and stakes.csv", "Ticket,N1,N2,Stake\nK1,3,4,2\nK2,3,4,\n", "? header 1, bet 2", system)
+	add("system bets and lines.xlsx", workbook("A", sheet("Ticket,Line,N1,N2", "K1,1,3,4")), "? header 1, bet 2", system)
+	add("system bets and dates.csv", "K1,9/1,3,4\nK2,3,4,5\nK3;3 4\n", "? bet 1", system)
+	add("a system in the second drum.txt", "K1 1 2 + 3 4 5 x1\nK2 1 2 3 + 4 5 x1\n", "? bet 1", withStars)
+	add("sound system bets.csv", "Ticket,N1,N2,N3,Star1,Star2,Stake\nK1,1,2,3,4,5,x1\n", "? header 1", withStars)
 	add("keno.txt", "T1 80\nT2 1 2 3 4\nT3\n", "? bet 3", game(drum(20, 1, 80, true)))
 	add("digits.txt", "T1 0 0 7\n", "T1 0 0 7 1", draw.Rules{Method: draw.Integers, Count: 3, Range: &draw.Range{Max: 9}})
 	add("bets.xlsx", workbook("A", sheet("T1,1,2,3,1")), "T1 1 2 3 1 1", lotto)

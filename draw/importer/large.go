@@ -78,8 +78,8 @@ func (l *Lotto) suspectsIn(list *draw.List, from, to int, repeated map[int]bool)
 	spare := make([]int64, 0, 32)
 	for at := from; at < to; at++ {
 		bet := list.Name(at)
-		_, _, fault := l.read(spare, bet)
-		if fault != nil || at == from || l.isKeno || repeated[at] || isFormula(bet) || bet[0] == '#' {
+		marked, _, fault := l.read(spare, bet)
+		if fault != nil || at == from || l.mayStray(marked) || repeated[at] || isFormula(bet) || bet[0] == '#' {
 			rows = append(rows, row{list.Line(at), []string{bet}})
 		}
 	}

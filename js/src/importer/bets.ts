@@ -1,14 +1,15 @@
 // Checks bets against the rules of their game.
 import { unprintable } from "../draw/text.js";
 import { keysOf } from "./cells.js";
-import { betIn, kenoDoubts } from "./keno.js";
+import { betIn, kenoDoubts, strayDoubts } from "./keno.js";
 import { Lotto, ticketOf } from "./lotto.js";
 import type { Entry, Reading, Row } from "./reading.js";
 
 export function betsIn(rows: Row[], r: Reading): Entry[] {
   const lotto = new Lotto(r.game);
   const [tickets, lines] = [new Map<string, number>(), new Map<string, number>()];
-  const doubt = lotto.isKeno && !r.former ? kenoDoubts(lotto, rows) : undefined;
+  const doubtsIn = r.game.lotto?.system ? strayDoubts : lotto.isKeno && !r.former ? kenoDoubts : undefined;
+  const doubt = doubtsIn?.(lotto, r.game, rows);
   const bets: Entry[] = [];
   for (const row of rows) {
     if (r.drops(row) || r.lacksValue(row, [...row.cells.keys()])) continue;
