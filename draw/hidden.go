@@ -131,7 +131,7 @@ func (h *HiddenList) matches(list *Summary) bool {
 		}
 		leaves[i], left = leaf(e.Hash, e.Weight), left-e.Weight
 	}
-	root, _ := fold(leaves, -1)
+	root := fold(leaves)
 	return left == 0 && root == list.Root
 }
 

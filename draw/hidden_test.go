@@ -64,7 +64,7 @@ func (v *vectors) addHiddenLists() {
 				h.Entries[i].Weight, h.Entries[i].Hash = e.Weight, hideName(*h.Entries[i].Salt, e.Name)
 				leaves = append(leaves, leaf(h.Entries[i].Hash, e.Weight))
 			}
-			r.Plan.Entrants.Root, _ = fold(leaves, -1)
+			r.Plan.Entrants.Root = fold(leaves)
 			r.Plan.Entrants.Weight = total
 			if badAlone {
 				return

@@ -78,11 +78,16 @@ func (p *Plan) ProveFromIndex(file io.ReaderAt, ticketOf func(string) string, ti
 		return nil, err
 	}
 	var proofs []*Proof
+	page := &indexPage{number: -1}
 	for position, sum := 0, ticketSum(ticket); position < int(p.Entrants.Count); position++ {
 		if binary.BigEndian.Uint32(x.sums[4*position:]) != sum {
 			continue
+		} else if page.number != position/pageSize {
+			if page, err = x.readPage(position / pageSize); err != nil {
+				return nil, err
+			}
 		}
-		proof, err := x.prove(p, position)
+		proof, err := x.prove(p, page, position)
 		if err != nil {
 			return nil, err
 		} else if ticketOf(proof.Name) == ticket {
@@ -123,22 +128,31 @@ func readIndex(file io.ReaderAt, list *Summary) (*indexFile, error) {
 	return x, nil
 }
 
-func (x *indexFile) prove(p *Plan, position int) (*Proof, error) {
-	page := position / pageSize
+type indexPage struct {
+	number   int
+	names    []string
+	pathFrom func(position int) []beacon.Hash
+}
+
+func (x *indexFile) readPage(page int) (*indexPage, error) {
 	size := min(max(0, x.starts[page+1]-x.starts[page]), pageSize*(maxName+1))
 	lines, err := io.ReadAll(io.NewSectionReader(x, x.starts[page], size))
 	if err != nil {
 		return nil, err
 	}
-	names := strings.Split(strings.TrimSuffix(string(lines), "\n"), "\n")
-	if len(names) <= position%pageSize {
-		return nil, ErrIndex
-	}
+	names := strings.SplitN(strings.TrimSuffix(string(lines), "\n"), "\n", pageSize)
 	leaves := make([]beacon.Hash, len(names))
 	for i, name := range names {
 		leaves[i] = leaf(hideName(x.salt(page*pageSize+i), name), 1)
 	}
-	proof := &Proof{*p, uint64(position), names[position%pageSize], 1, x.salt(position), x.pathFrom(leaves, position)}
+	return &indexPage{page, names, x.pathsIn(page, leaves)}, nil
+}
+
+func (x *indexFile) prove(p *Plan, page *indexPage, position int) (*Proof, error) {
+	if len(page.names) <= position%pageSize {
+		return nil, ErrIndex
+	}
+	proof := &Proof{*p, uint64(position), page.names[position%pageSize], 1, x.salt(position), page.pathFrom(position)}
 	if printable([]byte(proof.Name)) != nil || !proof.reaches(p.Entrants) {
 		return nil, ErrIndex
 	}

@@ -46,6 +46,24 @@ func (p *Plan) Prove(list *List, name string) (*Proof, error) {
 	return nil, fmt.Errorf("%q is %w", name, ErrNotListed)
 }
 
+// ProveEach returns the proofs for the entrants that are wanted, if any, and hashes no part of the list twice.
+func (p *Plan) ProveEach(list *List, isWanted func(name string) bool) (proofs []*Proof, _ error) {
+	if err := p.checkProvable(list); err != nil {
+		return nil, err
+	}
+	var pathFrom func(int) []beacon.Hash
+	for i, page := 0, -1; i < list.Len(); i++ {
+		if !isWanted(list.Name(i)) {
+			continue
+		} else if page != i/pageSize {
+			page = i / pageSize
+			pathFrom = list.tree.pathsIn(page, list.tree.appendLeaves(nil, list, page))
+		}
+		proofs = append(proofs, &Proof{*p, uint64(i), list.Name(i), list.Weight(i), list.tree.salt(i), pathFrom(i)})
+	}
+	return proofs, nil
+}
+
 // JSON returns the proof's file.
 func (p *Proof) JSON() []byte { return render(p) }
 

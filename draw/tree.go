@@ -32,7 +32,7 @@ func appendEntry(b []byte, name string, weight uint64) []byte {
 	return appendString(binary.BigEndian.AppendUint64(b, weight), name)
 }
 
-func (t *tree) build(l *List, otherColumns []byte) (root beacon.Hash) {
+func (t *tree) build(l *List, otherColumns []byte) beacon.Hash {
 	h, b := sha256.New(), append(tagged(nil, "entrants"), otherColumns...)
 	for position := range l.Len() {
 		b = appendEntry(b, l.Name(position), l.Weight(position))
@@ -49,11 +49,10 @@ func (t *tree) build(l *List, otherColumns []byte) (root beacon.Hash) {
 		var leaves []beacon.Hash
 		for p := from; p < to; p++ {
 			leaves = t.appendLeaves(leaves[:0], l, p)
-			t.pages[p], _ = fold(leaves, -1)
+			t.pages[p] = fold(leaves)
 		}
 	})
-	root, _ = fold(slices.Clone(t.pages), -1)
-	return root
+	return fold(slices.Clone(t.pages))
 }
 
 // onEveryCore shares out 0 .. count − 1, in parts of at least least.
@@ -74,14 +73,34 @@ func (t *tree) appendLeaves(leaves []beacon.Hash, l *List, p int) []beacon.Hash 
 }
 
 func (t *tree) path(l *List, position int) []beacon.Hash {
-	return t.pathFrom(t.appendLeaves(nil, l, position/pageSize), position)
+	return t.pathsIn(position/pageSize, t.appendLeaves(nil, l, position/pageSize))(position)
 }
 
-// pathFrom overwrites the leaves of the position's page.
-func (t *tree) pathFrom(leaves []beacon.Hash, position int) []beacon.Hash {
-	_, low := fold(leaves, position%pageSize)
-	_, high := fold(slices.Clone(t.pages), position/pageSize)
-	return append(append([]beacon.Hash{}, low...), high...)
+// pathsIn hashes a page's leaves once, for the paths from any of its positions.
+func (t *tree) pathsIn(page int, leaves []beacon.Hash) func(position int) []beacon.Hash {
+	low, high := nodesOf(leaves), nodesOf(t.pages)
+	return func(position int) []beacon.Hash {
+		return high.appendPath(low.appendPath([]beacon.Hash{}, position%pageSize), page)
+	}
+}
+
+// nodes has a tree's levels below its root, from the leaves up.
+type nodes [][]beacon.Hash
+
+func nodesOf(level []beacon.Hash) (all nodes) {
+	for ; len(level) > 1; level = halve(slices.Clone(level)) {
+		all = append(all, level)
+	}
+	return all
+}
+
+func (all nodes) appendPath(path []beacon.Hash, i int) []beacon.Hash {
+	for height, level := range all {
+		if at := i>>height ^ 1; at < len(level) {
+			path = append(path, level[at])
+		}
+	}
+	return path
 }
 
 func (t *tree) salt(position int) beacon.Hash {
@@ -103,15 +122,12 @@ func parent(left, right beacon.Hash) beacon.Hash {
 	return sha256.Sum256(append(append(tagged(make([]byte, 0, 128), "entrant-node"), left[:]...), right[:]...))
 }
 
-// fold overwrites a level on the way to its root. It also returns the path
-// from node i, unless i is negative.
-func fold(level []beacon.Hash, i int) (root beacon.Hash, path []beacon.Hash) {
-	for ; len(level) > 1; level, i = halve(level), i>>1 {
-		if i >= 0 && i^1 < len(level) {
-			path = append(path, level[i^1])
-		}
+// fold overwrites a level on the way to its root.
+func fold(level []beacon.Hash) beacon.Hash {
+	for len(level) > 1 {
+		level = halve(level)
 	}
-	return level[0], path
+	return level[0]
 }
 
 // halve overwrites a level with the next.

@@ -50,52 +50,34 @@ func (f *proveFlags) run(path string, stdout, stderr io.Writer) error {
 		return errNoTicket
 	}
 	plan, list, err := readPlan(path, &f.list, stderr)
-	names := []string{f.name}
+	var proofs []*draw.Proof
 	switch {
 	case err != nil:
 	case f.index != "":
-		proofs, err := proveFromIndex(f.index, plan, f.ticket)
-		for _, proof := range proofs {
-			if _, err := stdout.Write(proof.JSON()); err != nil {
-				return err
-			}
-		}
-		return err
+		proofs, err = proveFromIndex(f.index, plan, f.ticket)
 	case list == nil && plan.Entrants != nil:
 		err = errNoBets
 	case f.all:
 		return plan.WriteProofs(stdout, list)
-	case f.ticket != "":
-		names, err = betsOf(plan, list, f.ticket)
+	case f.ticket == "":
+		proofs, err = proveName(plan, list, f.name)
+	case !drawsNumbers(plan.Method) || list == nil:
+		err = errors.New("--ticket finds a bet, and this plan binds none")
+	default:
+		proofs, err = importer.ProveBets(plan, list, f.ticket)
 	}
-	if err != nil {
-		return err
+	for i := 0; i < len(proofs) && err == nil; i++ {
+		_, err = stdout.Write(proofs[i].JSON())
 	}
-	for _, name := range names {
-		proof, err := plan.Prove(list, name)
-		if errors.Is(err, draw.ErrNotListed) { // the import may have tidied it
-			proof, err = plan.Prove(list, importer.Tidy(name))
-		}
-		if err == nil {
-			_, err = stdout.Write(proof.JSON())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
-// betsOf returns the bets that have a ticket, and fails if there is none.
-func betsOf(plan *draw.Plan, list *draw.List, ticket string) ([]string, error) {
-	if !drawsNumbers(plan.Method) || list == nil {
-		return nil, errors.New("--ticket finds a bet, and this plan binds none")
+func proveName(plan *draw.Plan, list *draw.List, name string) ([]*draw.Proof, error) {
+	proof, err := plan.Prove(list, name)
+	if errors.Is(err, draw.ErrNotListed) { // the import may have tidied it
+		proof, err = plan.Prove(list, importer.Tidy(name))
 	}
-	bets := importer.FindTicket(list, ticket)
-	if bets == nil {
-		return nil, fmt.Errorf("the ticket %q is %w", ticket, draw.ErrNotListed)
-	}
-	return bets, nil
+	return []*draw.Proof{proof}, err
 }
 
 func drawCheckCommand() *cobra.Command {

@@ -80,6 +80,16 @@ func FindTicket(list *draw.List, ticket string) (bets []string) {
 	return bets
 }
 
+// ProveBets returns the proofs of a ticket's bets, and fails if there is none.
+func ProveBets(plan *draw.Plan, list *draw.List, ticket string) ([]*draw.Proof, error) {
+	key := TicketKey(ticket)
+	proofs, err := plan.ProveEach(list, func(bet string) bool { return hasTicket(bet, key) })
+	if err == nil && proofs == nil {
+		err = fmt.Errorf("the ticket %q is %w", ticket, draw.ErrNotListed)
+	}
+	return proofs, err
+}
+
 // IndexOf returns the index of a list of bets, for [ProveTicket].
 func IndexOf(list *draw.List) io.WriterTo { return list.Index(ticketKey) }
 

@@ -132,6 +132,29 @@ func TestAnIndexGivesTheProofsThatTheListDoes(t *testing.T) {
 	}
 }
 
+func TestATicketOfManyLinesHasItsPagesReadOnce(t *testing.T) {
+	plan, list, index := indexed(each(upTo(4200), func(i int) string { return fmt.Sprint("T", i%20/19, " ", i) }))
+	file := &countedReader{Reader: bytes.NewReader(index)}
+	proofs := must(ProveTicket(plan, file, "T1"))
+	if file.bytes > len(index) {
+		t.Errorf("it reads %d bytes of an index of %d", file.bytes, len(index))
+	}
+	if len(proofs) != 210 || !reflect.DeepEqual(proofs, must(ProveBets(plan, list, "t1"))) {
+		t.Errorf("the index has %d proofs, which are not the list's", len(proofs))
+	}
+}
+
+type countedReader struct {
+	*bytes.Reader
+	bytes int
+}
+
+func (r *countedReader) ReadAt(b []byte, at int64) (int, error) {
+	n, err := r.Reader.ReadAt(b, at)
+	r.bytes += n
+	return n, err
+}
+
 func TestADamagedIndexNeverHidesABet(t *testing.T) {
 	plan, _, index := indexed(randomBets(7))
 	for at := range index[:len(index)-1] {

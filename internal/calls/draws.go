@@ -308,7 +308,6 @@ func (s *Server) proveEntry(_ context.Context, r entryRequest) (any, error) {
 		return nil, err
 	}
 	list, err := r.boundBy(plan)
-	names := []string{r.Entrant}
 	switch {
 	case err != nil:
 		return nil, err
@@ -317,16 +316,11 @@ func (s *Server) proveEntry(_ context.Context, r entryRequest) (any, error) {
 	case r.All:
 		return lines(func(w io.Writer) error { return plan.WriteProofs(w, list) }), nil
 	case r.Ticket != "":
-		names = importer.FindTicket(list, r.Ticket)
+		proofs, err := importer.ProveBets(plan, list, r.Ticket)
+		return map[string]any{"proofs": proofs}, err
 	}
-	if names == nil {
-		return nil, fmt.Errorf("the ticket %q is %w", r.Ticket, draw.ErrNotListed)
-	}
-	proofs := make([]*draw.Proof, len(names))
-	for i := 0; i < len(names) && err == nil; i++ {
-		proofs[i], err = plan.Prove(list, names[i])
-	}
-	return map[string]any{"proofs": proofs}, err
+	proof, err := plan.Prove(list, r.Entrant)
+	return map[string]any{"proofs": []*draw.Proof{proof}}, err
 }
 
 func isFalse(b bool) bool { return !b }
