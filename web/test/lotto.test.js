@@ -51,6 +51,24 @@ async function saved(page, ending) {
   return (await page.evaluate(read, ending)) ?? saved(page, ending);
 }
 
+/** Both browsers check the same one, since it has to wait for a real closing time. */
+let announcedLotto;
+
+async function runAnnouncedLotto() {
+  const [organiser, { chain }] = [draw.Organiser.generate(), client];
+  const closes = new Date(60_000 * Math.ceil((Date.now() + 40_000) / 60_000));
+  const terms = { method: "drums", drums: [{ count: 2, min: 1, max: 4, distinct: true }], closes };
+  terms.lotto = { bonus: 1, system: 4, stakes: true, lines: true, prizes: ["2", "1+B"] };
+  const bets = new draw.List(["T1 1 2 3 4 x5", "T2 1 2 3 4 x1", "T1 4 3 2 1 x2"]);
+  const [plan, bare] = [draw.minutesAhead(chain, closes), 0].map((ahead) =>
+    organiser.plan(chain, { ...terms, ahead, bets }),
+  );
+  await client.register(organiser.announce(plan));
+  await client.wait(client.roundAt(+closes + 12_000));
+  const [stamp] = await Promise.all([plan, bare].map((plan) => client.register(organiser.sign(plan))));
+  return { plan, bare, bets, stamp };
+}
+
 describe("lottos", { concurrency: 2 }, () => {
   testsIn("chromium", launch);
   testsIn("firefox", launchFirefox);
@@ -149,17 +167,7 @@ function testsIn(brand, start) {
     });
 
     test("shows an announced 6/49 as fair with nobody's word, and judges a ticket of several lines", async (t) => {
-      const [organiser, { chain }] = [draw.Organiser.generate(), client];
-      const closes = new Date(60_000 * Math.ceil((Date.now() + 25_000) / 60_000));
-      const terms = { method: "drums", drums: [{ count: 2, min: 1, max: 4, distinct: true }], closes };
-      terms.lotto = { bonus: 1, system: 4, stakes: true, lines: true, prizes: ["2", "1+B"] };
-      const bets = new draw.List(["T1 1 2 3 4 x5", "T2 1 2 3 4 x1", "T1 4 3 2 1 x2"]);
-      const [plan, bare] = [draw.minutesAhead(chain, closes), 0].map((ahead) =>
-        organiser.plan(chain, { ...terms, ahead, bets }),
-      );
-      await client.register(organiser.announce(plan));
-      await client.wait(client.roundAt(+closes + 12_000));
-      const [stamp] = await Promise.all([plan, bare].map((plan) => client.register(organiser.sign(plan))));
+      const { plan, bare, bets, stamp } = await (announcedLotto ??= runAnnouncedLotto());
       const page = await open(t, browser, `${url}/d/${draw.drawId(bare)}`, { hadId: false });
       await sees(page, "#verdict .warn", "not shown to be fair");
       await page.goto(`${url}/d/${draw.drawId(plan)}`);
@@ -171,7 +179,7 @@ function testsIn(brand, start) {
       await sees(page, "#outcome", /x2 is on the list.*prize for 1\+B with 2 combinations, with a stake of 4/);
 
       const announcement = await draw.findAnnouncement(client, stamp);
-      const receipt = draw.run(chain, plan, await client.wait(stamp.round), bets, { stamp, announcement });
+      const receipt = draw.run(client.chain, plan, await client.wait(stamp.round), bets, { stamp, announcement });
       const offline = await open(t, browser, url, { hadId: false });
       await drop(offline, {
         "receipt.json": JSON.stringify(receipt),
