@@ -58,3 +58,13 @@ Parsing and the list's key run on one core, and the rest on all.
 On plain bets, three runs in turn of `commit --dry-run` took 2.2 to 2.7 s of CPU for a million at `e9cccf82`, and 1.5 to 2.2 s now. For five million they took 5.6 to 6.0 s with no check, and now 6.3 to 7.2 s with one.
 
 **The worst gap that stays** is hashing in TypeScript, at 5.4 to 6.9 s a million, most of it in the library's SHA-256. So the page still needs over a minute for ten million bets (calculated). A player needs none of that: a ticket's proofs take 3 ms.
+
+## A second look
+
+- **Wrong prizes, mended.** A column such as `Line` or `Stake`, or a date, was read as one more mark of a system bet, with no doubt raised. So was a third number for the second drum. With `--stakes`, a keno had lost its tests for such columns too.
+  Both now have the keno's tests of titles and signs, in Go and TypeScript. A stray column with no title and the same separator still cannot be seen. A large file's system bets now take the importer's slow path, and the timings above are from before that.
+- **A ticket of many lines, mended.** Each line cost a pass over the list and the hashing of its page, also in the relay. Now there is one pass, and each page is hashed once.
+- **Nothing found.** Twelve random announced games of about 1,500 bets each, and two samples with strata, ran through one relay on a devnet. It was killed 12 times and also paused, which cut 130 calls. Each was repeated.
+  Go's and TypeScript's classes, prizes and stakes equalled those of a scorer that lists every combination. Both samples verified in TypeScript, and the one that was extended to its whole list had each item once.
+- **Read, and left.** With `--lines`, tickets that differ only in case are one ticket. A stratum `North` holds the rows of `North East`, which only its printed size shows. A forged index can hide a line, though it cannot add one.
+  `/draw/verify` compares the draw's stamp with the mirrors', but not the announcement's. Every call under `/draw/` takes 512 MiB, with no limit on how many run at once.
