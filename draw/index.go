@@ -83,9 +83,10 @@ func (p *Plan) ProveFromIndex(file io.ReaderAt, ticketOf func(string) string, ti
 		if binary.BigEndian.Uint32(x.sums[4*position:]) != sum {
 			continue
 		} else if page.number != position/pageSize {
-			if page, err = x.readPage(position / pageSize); err != nil {
-				return nil, err
-			}
+			page, err = x.readPage(position / pageSize)
+		}
+		if err != nil {
+			return nil, err
 		}
 		proof, err := x.prove(p, page, position)
 		if err != nil {
