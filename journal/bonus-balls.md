@@ -66,5 +66,6 @@ On plain bets, three runs in turn of `commit --dry-run` took 2.2 to 2.7 s of CPU
 - **A ticket of many lines, mended.** Each line cost a pass over the list and the hashing of its page, also in the relay. Now there is one pass, and each page is hashed once.
 - **Nothing found.** Twelve random announced games of about 1,500 bets each, and two samples with strata, ran through one relay on a devnet. It was killed 12 times and also paused, which cut 130 calls. Each was repeated.
   Go's and TypeScript's classes, prizes and stakes equalled those of a scorer that lists every combination. Both samples verified in TypeScript, and the one that was extended to its whole list had each item once.
+  The run was repeated after the mends, with 10 kills, for Go alone. A binary of `e9cccf82` then looked up the same balls for all 12, and called no sample void.
 - **Read, and left.** With `--lines`, tickets that differ only in case are one ticket. A stratum `North` holds the rows of `North East`, which only its printed size shows. A forged index can hide a line, though it cannot add one.
   `/draw/verify` compares the draw's stamp with the mirrors', but not the announcement's. Every call under `/draw/` takes 512 MiB, with no limit on how many run at once.
