@@ -91,7 +91,8 @@ export function verifyBundle(file: Document, trusted: string, code: string): (qu
   const bundle = bundleShape(parse(file), "bundle");
   const chain = Chain.verify(bundle.info, trusted);
   chain.extend(JSON.stringify({ handovers: bundle.lineage ?? [], total: 0 }));
-  if (!bundle.stamp !== !!place.slip) throw malformed("a bundle has a stamp, unless its tickets are postmarked");
+  if (place.slip ? bundle.stamp !== undefined : !bundle.stamp)
+    throw malformed("a bundle has a stamp, unless its tickets are postmarked");
   const parts = bundle.stamp
     ? new Parts(chain, chain.verifyStamp(idOf(place), fromHex(bundle.stamp)))
     : new Slips(chain);
