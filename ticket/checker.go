@@ -22,7 +22,7 @@ type Checker struct {
 	// A caller who does not wait must not join one who does, so each kind has its own.
 	foundParts, awaitedParts   shared[beacon.DrawID, draw.Parts]
 	foundRounds, awaitedRounds shared[uint64, beacon.Round]
-	newest                     shared[struct{}, beacon.Round]
+	newest, confirmed          shared[struct{}, beacon.Round]
 	slips                      shared[slipKey, draw.Parts]
 }
 
@@ -39,7 +39,7 @@ func NewChecker(c *client.Client) *Checker { return &Checker{client: c, life: co
 
 // Accept is for a buyer, who pays only if it returns nil. It refuses a ticket whose closing second has passed, by this
 // machine's clock or by any server's latest round. It also refuses one of a batch that is not signed, and one of a
-// series that is not registered in time for it. For a postmarked one it needs the postmark and a current round.
+// series that is not registered in time for it. For a postmarked one it needs the postmark and a confirmed round.
 // A ticket that it has accepted can never be void. See that its organiser and plan are those that you agreed to.
 func (k *Checker) Accept(ctx context.Context, t *draw.Ticket) error {
 	if t.Slip != nil {
@@ -52,11 +52,11 @@ func (k *Checker) Accept(ctx context.Context, t *draw.Ticket) error {
 	if err != nil {
 		return err
 	}
-	lag, _ := k.clockLag(ctx) // a beacon that has halted, or has not begun, proves nothing about the clock
+	lag, _ := k.clockLag(ctx, k.latest) // a beacon that has halted, or has not begun, proves nothing about the clock
 	return cmp.Or(ctx.Err(), checkOpen(t.Code, lag))
 }
 
-// acceptPostmarked needs a current round, which shows that the postmark's committee had not retired.
+// acceptPostmarked needs a current and confirmed round, which shows that the postmark's committee had not retired.
 func (k *Checker) acceptPostmarked(ctx context.Context, t *draw.Ticket) error {
 	parts, err := k.slip(ctx, t)
 	if err == nil {
@@ -65,11 +65,12 @@ func (k *Checker) acceptPostmarked(ctx context.Context, t *draw.Ticket) error {
 	if err != nil {
 		return err
 	}
-	lag, unheard := k.clockLag(ctx)
+	lag, unheard := k.clockLag(ctx, k.confirmedLatest)
 	if err := cmp.Or(ctx.Err(), checkOpen(t.Code, lag)); err != nil {
 		return err
 	} else if unheard != nil {
-		return fmt.Errorf("%w: a postmark is trusted only beside a current round: %v", client.ErrUnavailable, unheard)
+		return fmt.Errorf("%w: a postmark needs a current round that most mirrors confirm: %v",
+			client.ErrUnavailable, unheard)
 	}
 	return parts.CheckOffer(t, time.Now()) // with the lineage that the round has brought
 }
@@ -96,12 +97,27 @@ func (k *Checker) latest(ctx context.Context) (*beacon.Round, error) {
 	})
 }
 
+// confirmedLatest is fit to decide a draw, so a server with retired keys cannot give it while the others are down.
+func (k *Checker) confirmedLatest(ctx context.Context) (*beacon.Round, error) {
+	return k.confirmed.get(ctx, k.life, struct{}{}, func(ctx context.Context) (*beacon.Round, bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, latestWait)
+		defer cancel()
+		round, err := k.client.Latest(ctx)
+		if err == nil {
+			round, err = k.client.Confirm(ctx, round)
+		}
+		return round, false, err
+	})
+}
+
 // clockLag also asks for the latest round, since the client's survey may be ten seconds old.
 // Its error says why there is no current one.
-func (k *Checker) clockLag(ctx context.Context) (lag time.Duration, _ error) {
+func (k *Checker) clockLag(
+	ctx context.Context, getLatest func(context.Context) (*beacon.Round, error),
+) (lag time.Duration, _ error) {
 	surveyed := make(chan time.Duration, 1)
 	go func() { surveyed <- k.client.ClockLag(ctx) }()
-	latest, err := k.latest(ctx)
+	latest, err := getLatest(ctx)
 	if err == nil {
 		lag = time.Until(latest.Due)
 	}

@@ -68,6 +68,7 @@ test("a buyer refuses a closed or false ticket, and any without a current round"
   now = Date.parse(good.now);
   const accept = (changes) => new Checker({ ...clientFor({}), ...changes }).accept(good.ticket);
   await assert.rejects(accept({ latest: () => Promise.reject(new Error("halted")) }), { code: "unavailable" });
+  await assert.rejects(accept({ confirm: () => Promise.reject(new Error("one of three")) }), { code: "unavailable" });
   await assert.rejects(accept({ clockLag: async () => 1 }), { code: "too-late" });
   assert.throws(() => checkOffer(good.ticket, all.chain, now), /only a Checker/);
   await assert.rejects(new Checker(clientFor({})).find({ code: JSON.parse(good.ticket).ticket }), /from its file/);
@@ -90,6 +91,8 @@ test("codes, a sheet and a bundle are read as in Go", () => {
   assert.deepEqual(Sheet.read(chain, sheet.file()).ticket(2), sheet.ticket(2));
   assert.throws(() => Sheet.read(chain, Buffer.from(all.sheet.replace('"count":8', '"count":9'))), { code: "invalid" });
   assert.deepEqual(verifyBundle(all.bundle, all.chain, c.code)(c).result, c.answer.result);
+  const stamped = JSON.stringify({ ...JSON.parse(all.bundle), stamp: "" });
+  assert.throws(() => verifyBundle(stamped, all.chain, c.code), { code: "malformed" });
 });
 
 test("a client goes past servers that are silent, refuse or lie about a postmark", async (t) => {

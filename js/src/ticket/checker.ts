@@ -73,8 +73,8 @@ export class Checker {
   );
 
   readonly #slips: Slips;
-  /** One question for the latest round serves all the tickets that come together. */
-  #newest?: Promise<{ lag: number; unheard?: Error }>;
+  /** One question for the latest round serves all the tickets that come together, and need it confirmed or not. */
+  readonly #newest = new Map<boolean, Promise<{ lag: number; unheard?: Error }>>();
 
   constructor(readonly client: Client) {
     this.#slips = new Slips(client.chain);
@@ -84,7 +84,7 @@ export class Checker {
    * For a buyer, who pays only if it succeeds. It refuses a ticket whose closing second has passed, by this machine's
    * clock or by any server's latest round. It also refuses one of a batch that is not signed, and one of a series that
    * is not registered in time for it. A ticket that it has accepted can never be void. See that its organiser and plan
-   * are those that you agreed to. For a postmarked ticket it needs a true postmark and a current round.
+   * are those that you agreed to. For a postmarked ticket it needs a true postmark and a current, confirmed round.
    */
   async accept(offered: Document | Ticket, { signal }: CallOptions = {}): Promise<Ticket> {
     const { chain } = this.client;
@@ -95,11 +95,12 @@ export class Checker {
       const parts = await this.#foundParts.get(code.claim, signal);
       check(parts.place(code).status === "registered", "the ticket's series is not registered for it");
     }
-    const { lag, unheard } = await this.#clockLag(signal);
+    const { lag, unheard } = await this.#clockLag(!!ticket.slip, signal);
     if (ticket.slip) this.#slips.answer({ code: ticket.ticket, ticket }); // with the lineage that the round has brought
     checkOpen(readTicket(ticket).place, Date.now(), lag); // a server may have drawn its answer out
     if (ticket.slip && unheard) {
-      throw new TallyglassError("unavailable", `a postmark is trusted only beside a current round: ${unheard.message}`);
+      const why = `a postmark needs a current round that most mirrors confirm: ${unheard.message}`;
+      throw new TallyglassError("unavailable", why);
     }
     return ticket;
   }
@@ -129,20 +130,25 @@ export class Checker {
    * Also asks for the latest round, since the client's survey may be ten seconds old.
    * A beacon that has halted, or has not begun, proves nothing about the clock.
    */
-  async #clockLag(signal?: AbortSignal): Promise<{ lag: number; unheard?: Error }> {
-    const [latest, surveyed] = await Promise.all([this.#latest(signal), this.client.clockLag({ signal })]);
+  async #clockLag(isStrict: boolean, signal?: AbortSignal): Promise<{ lag: number; unheard?: Error }> {
+    const [latest, surveyed] = await Promise.all([this.#latest(isStrict, signal), this.client.clockLag({ signal })]);
     return { ...latest, lag: Math.max(latest.lag, surveyed) };
   }
 
-  #latest(signal?: AbortSignal): Promise<{ lag: number; unheard?: Error }> {
-    this.#newest ??= this.client
-      .latest({ signal: AbortSignal.timeout(LATEST_WAIT) })
-      .then(
-        ({ round }) => ({ lag: +this.client.chain.due(round) - Date.now() }),
-        (unheard: Error) => ({ lag: 0, unheard }),
-      )
-      .finally(() => (this.#newest = undefined));
-    return orAbort(this.#newest, signal);
+  /** If it is strict, a server with retired keys cannot give the round while the others are down. */
+  #latest(isStrict: boolean, signal?: AbortSignal): Promise<{ lag: number; unheard?: Error }> {
+    const ask = async (options: CallOptions) => {
+      const latest = await this.client.latest(options);
+      if (isStrict) await this.client.confirm(latest, options);
+      return { lag: +this.client.chain.due(latest.round) - Date.now() };
+    };
+    const asked =
+      this.#newest.get(isStrict) ??
+      ask({ signal: AbortSignal.timeout(LATEST_WAIT) })
+        .catch((unheard: Error) => ({ lag: 0, unheard }))
+        .finally(() => this.#newest.delete(isStrict));
+    this.#newest.set(isStrict, asked);
+    return orAbort(asked, signal);
   }
 
   /** @internal The answer before a postmarked ticket's round, whose seal brings the lineage if that is lacking. */
@@ -168,7 +174,7 @@ export class Checker {
     if (code.slip) {
       if (query.ticket !== undefined) query = { ...query, ticket: readTicket(query.ticket).ticket }; // to read it once
       const value = await getRound((await this.onSlip(query, signal)).round!);
-      if (!value) await this.#latest(signal); // for the lineage that its own round would bring
+      if (!value) await this.#latest(false, signal); // for the lineage that its own round would bring
       return this.#slips.answer(query, value);
     }
     const parts = await stamps.get(code.claim, signal);
