@@ -60,5 +60,21 @@ Its timing happened to leave no slip unsold. The tests on a simulated clock stop
 
 A take-over from an old copy gives second tickets for the orders that the copy lacks, and so does a clone of a running machine. Each ticket still has one result.
 
-Twelve of the older fault runs, for registered tickets, were made twice at a load of about 70. The first time eleven failed, each waiting 90 s for sales or a refusal that never came, and no log was kept.
-The second time all passed, and the members' logs showed their chain of 400 ms blocks 7 s behind. An office stops selling at 15 s, so that is the likely cause. It is not proved.
+The older fault runs, for registered tickets, need a chain of 400 ms blocks, and fail on full cores. At a load of 70 eleven of twelve failed once. At a load of 110 eleven did again, and the refusals named the cause:
+the newest round was up to 65 s late. Two such chains side by side, with no office, were 38 s late without postmarks and 43 s with them, and a member took 55 and 58 ms of CPU for a round (m).
+
+## An attempt to cheat
+
+**One mirror with retired keys got a forged postmark accepted** while the buyer's other two were down. `Accept` took any current round, and a plain read waits only 2.5 s for a hearing. The first call gave up
+after 2 s, which hid the hole, and the second passed. The organiser could have kept the true postmark, and shown it only for a result that it liked. `Accept` now needs the round confirmed, as a draw's is.
+The price is [KB13](bugs/KB13-draws-wait-for-a-majority.md): with half of its mirrors dead, a buyer refuses. `Find` before the round still says *postmarked* on an unconfirmed lineage, so only `Accept` is for paying.
+
+| tried (m) | outcome |
+| --- | --- |
+| 9,049 altered tickets, bundles and codes, in Go and TypeScript | One verdict differed: TypeScript took a bundle whose stamp was empty. It now refuses that too. No result differed. |
+| a resume that replaced a block with a handover, while a crook asked for every round in reach | Six rounds got postmarks, all sealed before. None was of that block. Readers of both handovers got the same results. The chain was then too late to sign any more. |
+| a halt, and a clock up to 9 s slow | The closed ticket was refused, and drawn afterwards. A clock that is slow by the whole halt is [KB3](bugs/KB3-slow-clock-and-mirrors-behind.md). |
+| `accept` with three mirrors | It took 0.1 s, also with one dead, and 1 s with one silent. Tickets came with 2.9 s left. |
+| a folder that the last release filled, in Go and in Node | Both new offices gave its 20 receipts, and the old and new checkers agreed on each. |
+
+One case was only read, and is not mended. If a registered sale's write fails and cannot be taken back, its repeat goes to another batch. After a restart the order may then be found in either.
