@@ -62,6 +62,7 @@ A take-over from an old copy gives second tickets for the orders that the copy l
 
 The older fault runs, for registered tickets, need a chain of 400 ms blocks, and fail on full cores. At a load of 70 eleven of twelve failed once. At a load of 110 eleven did again, and the refusals named the cause:
 the newest round was up to 65 s late. Two such chains side by side, with no office, were 38 s late without postmarks and 43 s with them, and a member took 55 and 58 ms of CPU for a round (m).
+With blocks of 1.2 s, 26 of 28 cases passed. The two take-overs then pause the seller for longer than a rival waits: the code from before postmarks failed the one that was tried, and both pass at 400 ms.
 
 ## An attempt to cheat
 
