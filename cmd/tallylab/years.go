@@ -23,8 +23,8 @@ Every run starts with the files evicted from the page cache, and reads from one 
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			unknown := func(row string) bool { return !slices.Contains(years.Rows, row) }
-			if t.Dir == "" || t.Bin == "" || days < 2 || t.Every < 2 || t.Members < 4 || len(t.Cores) == 0 {
-				return errors.New("give --bin, --dir, some --cores, --days and --every from 2 on, and --members from 4 on")
+			if t.Dir == "" || t.Bin == "" || days < 2 || t.Every < 2 || t.Members < 88 || len(t.Cores) == 0 {
+				return errors.New("give --bin, --dir, some --cores, --days and --every from 2 on, and --members from 88 on")
 			} else if slices.ContainsFunc(t.Rows, unknown) {
 				return errors.New("the rows are " + strings.Join(years.Rows, ", "))
 			}
