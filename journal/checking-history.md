@@ -7,6 +7,8 @@ Adding one tile to an export of 5,000 took 160 s, since it checked the whole fol
 
 The goals were a minute for a night, 10,000 rounds a second for `verify` and a refill, 1,100 for transcripts and 250 for shares, with no check left out.
 
+**Every figure above [Weights of 128 bits](#weights-of-128-bits) was taken or calculated with weights of 80 bits,** which were not kept.
+
 ## The roofline
 
 These are µs, measured in gnark-crypto 0.22 on an AMD EPYC with AVX2, where a product in the field takes 0.040.
@@ -43,7 +45,6 @@ Hashing to G1 takes 92, a Miller loop 231, and an Ed25519 signature 60. The floo
 | A night checks the tiles at the ends of the index, any outside it, and the neighbours of holes. | Its work is the new tiles, the handovers and a listing. |
 
 A batch that fails is halved, or checked one by one, so the first fault is named. Two words of the dual code, one x times the other, name the member whose share is wrong.
-The weights have 80 bits where readers had 128. That is what members and mirrors already had for the test of a group.
 
 ## Independence
 
@@ -78,6 +79,26 @@ There a night took 9 s with 1,439 handovers, which are 3 ms each. With the 7,200
 
 
 Calculated for five years, which are 78.9 million rounds, on 32 cores: `verify` 10 minutes, transcripts 95 minutes, and shares 4 hours.
+
+## Weights of 128 bits
+
+Released readers, mirrors and audits had weights of 128 bits, and readers tested each point's group exactly. The sieve first had 80 subsets, which was less of a check. It now has 128, for the weights and the group alike.
+
+This is the CPU time of the batches alone, in µs a round at 120 members: `CountOpened` for 8,192 rounds, and `AllSound` for 64 epochs, which were two repeated. Each ran twice, alternately, on a very crowded core.
+The last column is calculated, from the mean ratio and the results above.
+
+| | 80 bits | 128 bits | rounds a second on one core | goal |
+| --- | --- | --- | --- | --- |
+| openings, and so `verify` | 81; 77 | 96; 109 | about 10,000 | 10,000: no longer shown |
+| transcripts | 1,764; 1,244 | 1,876; 1,639 | about 700 | 1,100: missed |
+| shares | 4,695; 4,488 | 5,135; 5,327 | about 240 | 250: probably missed |
+
+A refill pays the same 15 to 30 µs a round more, so it probably misses its goal too.
+
+## What an attack tried
+
+Reading found no way past a batch, nor past a bookmark. Exports were killed 11 times as files appeared, with a range, with claims, and on top of one by `e9cccf82`. Each ended valid after another run.
+`verify` named a flipped inner tile, and a killed audit of a mirror went on. Both guides ran on a devnet. The faults that it found are in [the list of draws](listing-draws.md#what-an-attack-found).
 
 ## What is left
 
