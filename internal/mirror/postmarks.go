@@ -59,17 +59,20 @@ func (m *mirror) openDesk(ctx context.Context, all []*source) {
 
 // sponsorsFor returns the live upstreams to ask, in order. The first of all is meant to be the operator's
 // own member, which lists the same organisers. Those go there first, and others second while it serves them.
+//
+// If it is pinned, all go there first, or second after a silence. The rest are then mostly mirrors, and if each
+// of those began with another, a slip would wander among them and take the room of all their members.
 func (m *mirror) sponsorsFor(all []*source, listed bool) []*source {
 	order, lots := slices.Clone(m.live(all)), map[*source]float64{}
 	for _, u := range order {
 		lots[u] = rand.ExpFloat64() * float64(int(1)<<u.strikes.Load())
 	}
 	slices.SortFunc(order, func(a, b *source) int { return cmp.Compare(lots[a], lots[b]) })
-	place := 1
-	if listed {
+	place, pinned, serves := 1, all[0].URL == m.Pinned, all[0].strikes.Load() < mostStrikes
+	if listed || (pinned && serves) {
 		place = 0
 	}
-	if own := slices.Index(order, all[0]); own > place && (listed || all[0].strikes.Load() < mostStrikes) {
+	if own := slices.Index(order, all[0]); own > place && (listed || pinned || serves) {
 		order = slices.Insert(slices.Delete(order, own, own+1), place, all[0])
 	}
 	return order[:min(len(order), mostSponsors)]
@@ -105,9 +108,8 @@ func (m *mirror) askSponsors(
 			}
 			defer places.Release(1)
 			postmark, err := s.Postmark(asked, m.Chain, slip)
-			refusal, refused := errors.AsType[*upstream.Refusal](err)
-			if refused && refusal.Status == http.StatusConflict && s == all[0].Server {
-				cancel(slips.ErrUsed) // only the operator's own member is believed
+			if saysUsed(err) && s.URL == m.Pinned {
+				cancel(slips.ErrUsed) // no other is believed by itself
 			} else if asked.Err() == nil {
 				note(func() { askings[s].ended, askings[s].err = time.Now(), err })
 			}
@@ -123,7 +125,9 @@ func (m *mirror) askSponsors(
 		})
 	mu.Lock()
 	defer mu.Unlock()
-	if err != nil && context.Cause(ctx) == slips.ErrUsed {
+	failures, allFailed := errors.AsType[upstream.Failures](err)
+	allSayUsed := allFailed && !slices.ContainsFunc(failures, func(err error) bool { return !saysUsed(err) })
+	if allSayUsed || (err != nil && context.Cause(ctx) == slips.ErrUsed) {
 		return nil, slips.ErrUsed
 	} else if err != nil {
 		return nil, slips.ErrNoQuorum
@@ -136,11 +140,16 @@ func (m *mirror) askSponsors(
 	return postmark, nil
 }
 
-// strike costs a prompt refusal little, since an honest sponsor may be full.
+func saysUsed(err error) bool {
+	refusal, refused := errors.AsType[*upstream.Refusal](err)
+	return refused && refusal.Status == http.StatusConflict
+}
+
+// strike costs a prompt refusal little, and never as much as silence, since an honest sponsor may be full.
 func (a *asking) strike() {
 	if a.ended.IsZero() || a.ended.Sub(a.began) > sponsorPatience/2 {
 		a.strikes.Store(mostStrikes)
 	} else if a.err != nil {
-		a.strikes.Store(min(mostStrikes, a.strikes.Load()+1))
+		a.strikes.Store(min(mostStrikes-1, a.strikes.Load()+1))
 	}
 }

@@ -5,10 +5,12 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/mirror"
 	"tallyglass.example/tallyglass/internal/slips"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -93,7 +95,9 @@ func TestARelayPassesOnPostmarksAndItsOwnMembersRefusal(t *testing.T) {
 	}
 	bubble.Test(t, func(t *testing.T) {
 		s := startSponsors(t, strict, strict, strict, strict)
-		m := start(t, config(t.TempDir(), s.now, s.urls...))
+		c := config(t.TempDir(), s.now, s.urls...)
+		c.Pinned = s.urls[0]
+		m := start(t, c)
 		relay := start(t, config("", s.now, m.url))
 		relay.awaitStatus("/v1/rounds/1", 200)
 		if status, asked, _ := s.ask(relay, "ann"); status != 200 || len(asked) != 1 {
@@ -133,4 +137,63 @@ func TestAFloodOfSlipsTakesFewConnectionsUpstreamAndDelaysNoListedOne(t *testing
 			t.Errorf("a listed slip got %d after %v, as one of %d at the member", status, took, len(asked))
 		}
 	})
+}
+
+// The guide has each mirror pin its own member, and name other operators' mirrors for the rest.
+func TestASlipAmongMirrorsThatFollowEachOtherTakesOneSponsorsRoom(t *testing.T) {
+	const operators = 8
+	bubble.Test(t, func(t *testing.T) {
+		var full atomic.Bool
+		first := func(slip spec.Slip) (spec.Postmark, error) {
+			if full.Load() {
+				return nil, slips.ErrFull
+			}
+			return soundSponsor(slip)
+		}
+		members := slices.Repeat([]func(spec.Slip) (spec.Postmark, error){soundSponsor}, operators)
+		members[0] = first
+		s := startSponsors(t, members...)
+		var configs []mirror.Config
+		for _, own := range s.urls {
+			c := config(t.TempDir(), s.now, own)
+			c.Pinned = own
+			configs = append(configs, c)
+		}
+		var mirrors []running
+		for i, c := range configs {
+			for _, other := range slices.Delete(slices.Clone(configs), i, i+1) {
+				c.Upstreams = append(c.Upstreams, apitest.Upstream("http://"+other.Listener.Addr().String()))
+			}
+			mirrors = append(mirrors, start(t, c))
+		}
+		for _, m := range mirrors {
+			m.awaitStatus("/v1/rounds/1", 200)
+		}
+		// A member that has often been full must keep its place.
+		for part, sponsors := range []int{1, 2, 1} {
+			full.Store(sponsors == 2)
+			for i := range 12 {
+				status, asked, took := s.ask(mirrors[0], fmt.Sprint(part, i))
+				if status != 200 || took > 100*time.Millisecond || len(asked) != sponsors || asked[0] != 0 {
+					t.Fatalf("slip %d of part %d got %d after %v, from the members %v", i, part, status, took, asked)
+				}
+			}
+		}
+	})
+}
+
+func TestAnUpstreamThatIsNotPinnedCannotCallASlipUsedByItself(t *testing.T) {
+	denier := func(spec.Slip) (spec.Postmark, error) { return nil, slips.ErrUsed }
+	for want, second := range map[int]func(spec.Slip) (spec.Postmark, error){200: soundSponsor, 409: denier} {
+		bubble.Test(t, func(t *testing.T) {
+			s := startSponsors(t, denier, second)
+			c := config(t.TempDir(), s.now, s.urls...)
+			c.Organisers = []spec.Hash{net.Slip("ann", 5, 0).Organiser}
+			m := start(t, c)
+			m.awaitStatus("/v1/rounds/1", 200)
+			if status, asked, _ := s.ask(m, "ann"); status != want {
+				t.Errorf("a slip got %d from %v, and not %d", status, asked, want)
+			}
+		})
+	}
 }
