@@ -48,6 +48,8 @@ type Scenario struct {
 	// Changing says that the committee changes. Below full size, the period is then a quarter
 	// of the usual, since old keys and links last for hundreds of rounds.
 	Changing bool
+	// Floods says that it keeps two cores busy by itself, and still has deadlines to meet.
+	Floods bool
 	// Spreads says that it can do without touching most members, so that they may run on other hosts.
 	Spreads bool
 	// Place, if any, lists the host of each member and then of the mirror. Otherwise they are dealt out in turn.

@@ -21,7 +21,9 @@ const unknownLength = 200
 // One that changes its committee has four times as many rounds.
 func Cores(s Scenario, members int) float64 {
 	each := 2.0 / 3
-	if s.Changing {
+	if s.Floods {
+		each = 4
+	} else if s.Changing {
 		each = 2
 	}
 	return each * float64(members) / 7

@@ -27,7 +27,7 @@ const (
 
 var postmarkScenarios = []Scenario{
 	{
-		Name: "bad-postmarks", Mirrors: 3,
+		Name: "bad-postmarks", Mirrors: 3, Floods: true,
 		Summary: "f colluders sign slips wrongly, sponsor only crooks and a flood, and a stranger floods too; listed offices miss no round",
 		Setup: func(r *Run) {
 			listOffices(r)
