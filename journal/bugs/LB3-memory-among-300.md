@@ -18,7 +18,7 @@ Each has renewed its keys until it has ten links.
 
 The member's own work, the lineage and the garbage come on top, so the guide asks for 3 GiB. The row on reading is too high, since it ignores the room that links share for unfinished messages.
 
-**Cause.** We had blamed the answers. But without any of them the sum is still 1,414 MiB. Nearly every row grows with the colluders, and 120 members already need 1,008 of the 1,024 MiB.
+**Cause.** We had blamed the answers. But without any of them the sum is still 1,414 MiB. Nearly every row grows with the colluders, and 120 members already need 1,023 of the 1,024 MiB.
 
 **Why the answers have no common room.** If a full room refuses questions, colluders who ask and never read keep a returning member from the past. If it drops the oldest answer, they do so by asking often.
 Either would trade memory, which an operator can buy, for a stall.
