@@ -95,8 +95,19 @@ These are at 120 members and 10 mirrors on one machine of 32 AMD EPYC cores, wit
 
 The simulation found nothing in the rules, and finds each of three planted flaws within nine schedules. The model catches seven weakened rules, and confirms both stated limits at 4 to 6 members.
 
+## What an attack found
+
+- **Slips wandered among mirrors.** All runs above gave mirrors only members as upstreams, but the guide gives them one member and 78 mirrors. Each mirror then began with another mirror, until the walk met itself.
+  Among 8 operators on a fake clock, one unlisted slip took 0.7 s and the room of up to six sponsors (m). Among 120 it would take about 14, so 480 places would hold 35 slips (c).
+  A pinned upstream is now asked first, and a prompt refusal never costs it that place. The runs at 120 members are from before this change.
+- **A mirror or relay with no pin believed its first upstream** that a slip's numbers were used, so one liar could stop its listed offices. It now takes that from the pin, or from all that it has asked.
+- **Real members of e9cccf82 and 94e6d0d6** ran beside five new ones, with an old mirror and a flood. All 128 slips had their postmarks within 1.01 s, and a block that needed both old members was agreed (m).
+- Reading found no way to a signature after a share has left, none to use one under another tag, and none to use up another's numbers.
+- One run of `bad-postmarks` failed at a load average of 125 on 8 cores, where round 1 was 4.5 s late before any slip was sent. The queue of scenarios now sets four cores aside for it.
+
 ## What is left
 
 - Under overload, offices and mirrors ask second sponsors, which adds work. With 7 members, 3 mirrors and the load on two full cores, 865 of 1,289 slips missed (m).
 - Colluders see every slip, and can send it again to each sponsor that lists its organiser. So only 12 listed organisers are sure of room at one member.
+- A flood takes 48 connections from each mirror to its member, whose reserved port has 256. So five mirrors of one member can leave none for listed slips (c).
 - A relay lists nobody, and unlisted slips do not take turns by network.
