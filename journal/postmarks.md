@@ -103,8 +103,8 @@ The simulation found nothing in the rules, and finds each of three planted flaws
 - **A mirror or relay with no pin believed its first upstream** that a slip's numbers were used, so one liar could stop its listed offices. It now takes that from the pin, or from all that it has asked.
 - **Real members of e9cccf82 and 94e6d0d6** ran beside five new ones, with an old mirror and a flood. All 128 slips had their postmarks within 1.01 s, and a block that needed both old members was agreed (m).
 - Reading found no way to a signature after a share has left, none to use one under another tag, and none to use up another's numbers.
-- Both runs of `bad-postmarks` after these changes failed, at a load average of 125 on 8 cores. In one, round 1 was 4.5 s late before any slip was sent. In the other, 19 of 64 slips were late beside the flood.
-  Other work is the likely cause (a), and the queue of scenarios now sets four cores aside for it.
+- Two runs of `bad-postmarks` after these changes failed, at a load average of 125 on 8 cores. In one, round 1 was 4.5 s late before any slip was sent. In the other, 19 of 64 slips were late beside the flood.
+  One comparison on two quieter cores then passed before the changes and after, with slowest slips of 1.54 and 1.28 s (m). The queue of scenarios now sets four cores aside for it.
 
 ## What is left
 
