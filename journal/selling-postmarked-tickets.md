@@ -68,7 +68,8 @@ With blocks of 1.2 s, 26 of 28 cases passed. The two take-overs then pause the s
 
 **One mirror with retired keys got a forged postmark accepted** while the buyer's other two were down. `Accept` took any current round, and a plain read waits only 2.5 s for a hearing. The first call gave up
 after 2 s, which hid the hole, and the second passed. The organiser could have kept the true postmark, and shown it only for a result that it liked. `Accept` now needs the round confirmed, as a draw's is.
-The price is [KB13](bugs/KB13-draws-wait-for-a-majority.md): with half of its mirrors dead, a buyer refuses. `Find` before the round still says *postmarked* on an unconfirmed lineage, so only `Accept` is for paying.
+The price is [KB13](bugs/KB13-draws-wait-for-a-majority.md): with half of its mirrors dead, a buyer refuses.
+`Find` had the same hole, and called the forgery *postmarked* until its round. It now needs the same confirmed round, so during a halt it fails as unavailable. `Wait` is unchanged.
 
 | tried (m) | outcome |
 | --- | --- |
@@ -78,4 +79,4 @@ The price is [KB13](bugs/KB13-draws-wait-for-a-majority.md): with half of its mi
 | `accept` with three mirrors | It took 0.1 s, also with one dead, and 1 s with one silent. Tickets came with 2.9 s left. |
 | a folder that the last release filled, in Go and in Node | Both new offices gave its 20 receipts, and the old and new checkers agreed on each. |
 
-One case was only read, and is not mended. If a registered sale's write fails and cannot be taken back, its repeat goes to another batch. After a restart the order may then be found in either.
+One bug is open: a failed write that cannot be taken back can give an order two tickets ([OC4](bugs/OC4-failed-write-gives-two-tickets.md)).

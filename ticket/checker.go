@@ -69,10 +69,13 @@ func (k *Checker) acceptPostmarked(ctx context.Context, t *draw.Ticket) error {
 	if err := cmp.Or(ctx.Err(), checkOpen(t.Code, lag)); err != nil {
 		return err
 	} else if unheard != nil {
-		return fmt.Errorf("%w: a postmark needs a current round that most mirrors confirm: %v",
-			client.ErrUnavailable, unheard)
+		return unconfirmed(unheard)
 	}
 	return parts.CheckOffer(t, time.Now()) // with the lineage that the round has brought
+}
+
+func unconfirmed(why error) error {
+	return fmt.Errorf("%w: a postmark needs a current round that most mirrors confirm: %v", client.ErrUnavailable, why)
 }
 
 // checkOpen reads the clock, which comes last, since a server may have drawn its answer out.
@@ -160,7 +163,7 @@ func (k *Checker) checkRegistered(ctx context.Context, t *draw.Ticket) error {
 	return nil
 }
 
-// Find says what has become of a ticket so far.
+// Find says what has become of a ticket so far. Until a postmarked one's round, it needs a current, confirmed one.
 func (k *Checker) Find(ctx context.Context, q draw.Query) (*draw.Answer, error) {
 	return k.answer(ctx, q, k.parts, k.round)
 }
@@ -193,7 +196,9 @@ func (k *Checker) answer(ctx context.Context, q draw.Query,
 	if err != nil {
 		return nil, err
 	} else if round == nil && q.Code.Postmarked() {
-		_, _ = k.latest(ctx) // for the lineage that its own round would bring
+		if _, unheard := k.confirmedLatest(ctx); unheard != nil { // for the lineage that its own round would bring
+			return nil, cmp.Or(ctx.Err(), unconfirmed(unheard))
+		}
 	}
 	return parts.Answer(q, round)
 }

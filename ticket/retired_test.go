@@ -49,3 +49,22 @@ func TestOneMirrorOfThreeCannotVouchForRetiredKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestOneMirrorOfThreeCannotHaveRetiredKeysCalledPostmarked(t *testing.T) {
+	inTown(t, func(t *testing.T, w *town) {
+		fork := chaintest.New(1, 4, w.net.Params)
+		down := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
+		urls := []string{w.LiveAhead(fork, 1000), w.Serve(down), w.Serve(down)}
+		time.Sleep(16 * time.Second)
+		c := must(client.New(must(beacon.ParseInfo(w.net.Info())), urls, client.WithHTTPClient(w.Client())))
+		entries := []*draw.Entry{must(draw.NewEntry("", dice, nil))}
+		sheet, _ := w.organiser.NewSheet(c.Chain(), c.RoundAt(time.Now())+6, 0, entries)
+		forged := sheet.With(fork.Postmark(must(spec.ParseSlip(sheet.Slip().Bytes())))).Ticket(0)
+		checker, q := NewChecker(c), draw.Query{Code: forged.Code, Ticket: forged}
+		for range 2 { // the first may give up before its hearing ends
+			if a, err := checker.Find(t.Context(), q); !errors.Is(err, client.ErrUnavailable) {
+				t.Errorf("a forged ticket: %+v, %v", a, err)
+			}
+		}
+	})
+}

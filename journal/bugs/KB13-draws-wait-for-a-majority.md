@@ -2,7 +2,7 @@
 
 **State:** open. **Found by:** a review. **Test:** `TestOneGoodMirrorOfTwoGivesADraw`, expected to fail; `TestARegistrationThatLacksConfirmationsSaysSo`
 
-**How it shows.** `Stamp` and `Register` do not return, though one mirror of two is good. `Accept` refuses a postmarked ticket.
+**How it shows.** `Stamp` and `Register` do not return, though one mirror of two is good. `Accept` refuses a postmarked ticket, and `Find` fails for one.
 
 **Cause.** A draw needs a majority or a pin, since the one mirror that answers may hold a retired quorum's keys. Going on without would trade the wait for [a forgery](G3-retired-keys.md).
 

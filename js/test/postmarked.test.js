@@ -74,6 +74,15 @@ test("a buyer refuses a closed or false ticket, and any without a current round"
   await assert.rejects(new Checker(clientFor({})).find({ code: JSON.parse(good.ticket).ticket }), /from its file/);
 });
 
+test("no ticket is called postmarked beside a round that is not confirmed", async () => {
+  const { ticket } = all.offers.find(({ error }) => !error);
+  const query = { code: JSON.parse(ticket).ticket, ticket };
+  const find = (changes) => new Checker({ ...clientFor({}), ...changes }).find(query);
+  assert.equal((await find({})).status, "postmarked");
+  for (const call of ["latest", "confirm"])
+    await assert.rejects(find({ [call]: () => Promise.reject(new Error("one of three")) }), { code: "unavailable" });
+});
+
 test("a count beyond four bytes gives a slip no more tickets", () => {
   const ticket = JSON.parse(named("a ticket").ticket);
   const wider = { ...ticket, slip: { ...ticket.slip, count: ticket.slip.count + 2 ** 32 } };

@@ -14,6 +14,9 @@ const MOST_SHARED = 1024;
 /** A ticket may close within seconds, and a client may wait for confirmations for ever. */
 const LATEST_WAIT = 2000;
 
+const unconfirmed = ({ message }: Error) =>
+  new TallyglassError("unavailable", `a postmark needs a current round that most mirrors confirm: ${message}`);
+
 /** Gets each value once, however many callers wait for it, and stops when the last has left. It keeps final values. */
 class Shared<K, V> {
   readonly #flights = new Map<K, { value: Promise<V>; end: AbortController; callers: number }>();
@@ -98,14 +101,11 @@ export class Checker {
     const { lag, unheard } = await this.#clockLag(!!ticket.slip, signal);
     if (ticket.slip) this.#slips.answer({ code: ticket.ticket, ticket }); // with the lineage that the round has brought
     checkOpen(readTicket(ticket).place, Date.now(), lag); // a server may have drawn its answer out
-    if (ticket.slip && unheard) {
-      const why = `a postmark needs a current round that most mirrors confirm: ${unheard.message}`;
-      throw new TallyglassError("unavailable", why);
-    }
+    if (ticket.slip && unheard) throw unconfirmed(unheard);
     return ticket;
   }
 
-  /** What has become of a ticket so far. */
+  /** What has become of a ticket so far. Until a postmarked one's round, it needs a current, confirmed one. */
   async find(query: TicketQuery, { signal }: CallOptions = {}): Promise<TicketAnswer> {
     return this.#answer(query, this.#foundParts, (round) => this.#foundRounds.get(round, signal), signal);
   }
@@ -174,7 +174,8 @@ export class Checker {
     if (code.slip) {
       if (query.ticket !== undefined) query = { ...query, ticket: readTicket(query.ticket).ticket }; // to read it once
       const value = await getRound((await this.onSlip(query, signal)).round!);
-      if (!value) await this.#latest(false, signal); // for the lineage that its own round would bring
+      const latest = value ? undefined : await this.#latest(true, signal); // for the lineage that its own round would bring
+      if (latest?.unheard) throw unconfirmed(latest.unheard);
       return this.#slips.answer(query, value);
     }
     const parts = await stamps.get(code.claim, signal);
