@@ -2,6 +2,7 @@ package ceremony
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -154,6 +155,26 @@ func TestAMemberSkipsTheProofsOnlyOfAGenesisThatItHasVerified(t *testing.T) {
 	os.WriteFile(path, bytes.Replace(chain.Info(), proof(0), proof(1), 1), 0o600)
 	if _, err := LoadMembersGenesis(path, dir); err == nil {
 		t.Error("a wrong proof was accepted")
+	}
+}
+
+// A reader of the brief genesis leaves these checks to the members. Each of these files has the hash that it names.
+func TestAMemberRefusesARogueKeyAtEveryStart(t *testing.T) {
+	var cases []struct{ Name, Input string }
+	chaintest.Must(0, json.Unmarshal(chaintest.Must(os.ReadFile("../../../docs/vectors/genesis.json")), &cases))
+	inputs := map[string]string{}
+	for _, c := range cases {
+		inputs[c.Name] = c.Input
+	}
+	dir, path := t.TempDir(), filepath.Join(t.TempDir(), "genesis.json")
+	chaintest.Must(0, os.WriteFile(path, chaintest.New(1, 4, spec.Params{}).Chain.Info(), 0o600))
+	chaintest.Must(LoadMembersGenesis(path, dir))
+	for _, name := range []string{"rogue certificate key", "rogue encryption key"} {
+		chaintest.Must(0, os.WriteFile(path, []byte(inputs[name]), 0o600))
+		for range 2 {
+			_, err := LoadMembersGenesis(path, dir)
+			wantError(t, err, "the proof of the")
+		}
 	}
 }
 
