@@ -32,7 +32,27 @@ export async function connect(
     options.signal,
   );
   void startLibrary();
-  return new BaseClient(await asked, servers, options);
+  return watcherOf(new BaseClient(await asked, servers, options));
+}
+
+/** A type would not keep JavaScript from the other calls, whose receipts would then hold a genesis without members. */
+function watcherOf(client: BaseClient): Watcher {
+  const { chain } = client;
+  return {
+    get: client.get.bind(client),
+    latest: client.latest.bind(client),
+    wait: client.wait.bind(client),
+    watch: client.watch.bind(client),
+    due: client.due.bind(client),
+    roundAt: client.roundAt.bind(client),
+    chain: {
+      hash: chain.hash,
+      period: chain.period,
+      get progress() {
+        return chain.progress;
+      },
+    },
+  };
 }
 
 let started: Promise<void> | undefined;

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
+import { Client } from "tallyglass";
 import { Source } from "tallyglass/game";
 import { connect } from "tallyglass/watch";
 import { documents, forged, fork, handovers, hash, info, knowing, network } from "./changing.js";
@@ -67,4 +68,10 @@ test("retired keys fool a watcher no more than a client", async () => {
   assert.deepEqual(await (await watcherOf([thief, giving(brief)])).get(9), JSON.parse(documents["/v1/rounds/9"]));
   await assert.rejects((await watcherOf([thief], { committee: knowing(1).progress.committee })).get(9));
   await assert.rejects((await watcherOf([giving(brief, {}, fork), giving(brief)])).get(9), { code: "conflict" });
+});
+
+test("a watcher has no call, and no chain, that could put a genesis without members into a receipt", async () => {
+  const watcher = await watcherOf([giving(brief)]);
+  assert.throws(() => new Client(watcher.chain, ["http://s0"]), TypeError);
+  assert.deepEqual([watcher.chain.info, watcher.register, watcher.stamp], [undefined, undefined, undefined]);
 });
