@@ -8,7 +8,7 @@ import { g1, onCurve } from "../dist/beacon/curve.js";
 import { readHandover } from "../dist/beacon/handover.js";
 import { Handovers } from "../dist/client/handovers.js";
 import { allSignedInThreads } from "../dist/node/threads.js";
-import { fork, handovers, hash, info, knowing, network } from "./changing.js";
+import { documents, forged, fork, handovers, hash, info, knowing, network } from "./changing.js";
 import { lineageOf } from "./lineage.js";
 import { chainFor } from "./vectors.js";
 
@@ -100,10 +100,28 @@ describe("a client that keeps what it has checked", () => {
     assert.equal(await run({ getItem: fail, setItem: fail }, handovers), "1");
   });
 
+  test("can be cancelled while its place or its servers are silent", async () => {
+    const never = () => new Promise(() => {});
+    for (const getItem of [never, () => knowing(1).save()]) {
+      const { connect } = network({ lineage: handovers, before: never });
+      const cancel = new AbortController();
+      const connected = connect({ keep: { getItem, setItem() {} }, signal: cancel.signal }).catch((error) => error);
+      await new Promise(setImmediate);
+      cancel.abort("cancelled");
+      assert.equal(await Promise.race([connected, new Promise(setImmediate)]), "cancelled");
+    }
+  });
+
+  test("is not led by an old text to take a round from keys that have retired since", async () => {
+    const { connect } = network({ lineage: [], own: forged }, { lineage: handovers });
+    const client = await connect({ keep: place(knowing(0).save()) });
+    assert.deepEqual(await client.get(9), JSON.parse(documents["/v1/rounds/9"]));
+  });
+
   test("meets a forgery that it has kept as a conflict, unless a committee is required", async () => {
-    const forged = chainFor({ chain: "changing", known: 0 });
-    forged.extend(JSON.stringify({ handovers: fork }));
-    const keep = place(forged.save());
+    const forgery = chainFor({ chain: "changing", known: 0 });
+    forgery.extend(JSON.stringify({ handovers: fork }));
+    const keep = place(forgery.save());
     await assert.rejects(run(keep, handovers), { code: "conflict" });
     assert.equal(await run(keep, handovers, { committee: knowing(2).progress.committee }), "1");
   });

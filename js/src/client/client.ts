@@ -694,9 +694,10 @@ export class Client extends BaseClient {
   static async connect(hash: string, urls: readonly string[], options: ConnectOptions = {}) {
     const trusted = trustedHash(hash);
     const kept = options.keep && new Kept(options.keep, trusted);
-    const loaded = await kept?.load(options.committee && trustedHash(options.committee, "committee"));
+    const required = options.committee && trustedHash(options.committee, "committee");
+    const loaded = kept && (await orAbort(kept.load(required), options.signal));
     const client = loaded ? new Client(loaded, urls, options) : await Client.#start(trusted, urls, options);
-    if (loaded) await client.heard();
+    if (loaded) await orAbort(client.heard(), options.signal);
     options.signal?.throwIfAborted();
     client.onWholeLineage(() => void kept?.save(client.chain));
     void kept?.save(client.chain);
