@@ -47,3 +47,17 @@ and the browser's own work on that thread 5.8 ms. What stands in the way:
 
 **Wrong guesses.** We took the pairings for a round's main cost, but the page's moving bar cost thirty times as much. Chromium's own throttling does not reach workers, so the script stops the renderer and shapes
 the link itself. And we first compressed every `/v1/info`. The shipped `nginx.conf` ignores `Vary`, and would have given that to readers who cannot unpack it. So an answer that a proxy may keep stays plain.
+
+## An independent review
+
+**The skipped proofs stay skipped.** One rogue certificate key would let a single founder sign for a quorum, so we followed the hash from its source. `tallyglass genesis` checks every proof
+before it prints a hash, and each operator runs it. A member checks them again before it first runs, and a mirror before it keeps a genesis. The hash binds the settings and each certificate key, at fixed lengths,
+and nothing else in a brief genesis is used. Later keys were always left to the quorum that hands over to them. What is lost: a hash that came from a dishonest founder alone, and that no honest member runs,
+is no longer refused by a watcher. That founder could as well have named a chain of its own keys.
+
+No test held members to that refusal, since the only one with a false proof failed on the hash. Now one does.
+
+**The trimmed library** gave the same bytes as upstream's in 16,546 calls of every export, with no trap. They had points outside the subgroup, the identity, equal and opposite points, coordinates around the modulus,
+scalars around the order and the curve's parameter, and sums of up to 256.
+
+**Mended.** In JavaScript a watcher had all of a client's calls, and its chain passed for a whole one, so a receipt could have held a genesis without members. And `connect` with `keep` ignored its signal while the place or the servers were silent.
