@@ -43,11 +43,15 @@ for (const [file, verify] of Object.entries(verifiers)) {
 test("no file of vectors goes untested", () => {
   const files = readdirSync(new URL("../../docs/vectors", import.meta.url)).filter((name) => name.endsWith(".json"));
   const elsewhere = [
+    "announcements",
     "classes",
     "draws",
     "games",
     "imports",
     "lock",
+    "lottos",
+    "postmark",
+    "postmarked",
     "readings",
     "receipt-lineage",
     "registry",
