@@ -110,9 +110,13 @@ func TestEveryDocument(t *testing.T) {
 			if got := plain.Header.Get("Cache-Control"); got != "no-cache" {
 				t.Errorf("%s names no chain, yet says %q", what, got)
 			}
-			a := get(url, "Accept", accept)
+			// Go's client would ask for gzip in a GET, and not in a HEAD.
+			a := get(url, "Accept", accept, "Accept-Encoding", "identity")
 			expect(t, what, a, 200, want)
-			caching := c.caching
+			caching, vary := c.caching, "Accept"
+			if c.path == "/v1/info" { // which has one type, and two encodings
+				vary = "Accept-Encoding"
+			}
 			if !bytes.Equal(want, c.json) { // a cache that ignores Vary may keep it only at a URL of its own
 				own := get(url + map[bool]string{false: "?", true: "&"}[strings.Contains(url, "?")] + "binary=true")
 				if expect(t, what, own, 200, want); own.Header.Get("Cache-Control") != caching {
@@ -120,7 +124,7 @@ func TestEveryDocument(t *testing.T) {
 				}
 				caching = "no-cache"
 			}
-			if h := a.Header; h.Get("Cache-Control") != caching || h.Get("Vary") != "Accept" || h.Get("Access-Control-Allow-Origin") != "*" {
+			if h := a.Header; h.Get("Cache-Control") != caching || h.Get("Vary") != vary || h.Get("Access-Control-Allow-Origin") != "*" {
 				t.Errorf("%s: %v", what, h)
 			}
 			if got := a.Header.Get("Keep-Alive"); got != "timeout=60" {
@@ -130,7 +134,8 @@ func TestEveryDocument(t *testing.T) {
 			if head.Header.Get("Content-Length") != fmt.Sprint(len(want)) || head.Header.Get("ETag") != a.Header.Get("ETag") {
 				t.Errorf("HEAD %s: %v", what, head.Header)
 			}
-			expect(t, what, get(url, "Accept", accept, "If-None-Match", `"0", W/`+a.Header.Get("ETag")), 304, []byte{})
+			tags := `"0", W/` + a.Header.Get("ETag")
+			expect(t, what, get(url, "Accept", accept, "Accept-Encoding", "identity", "If-None-Match", tags), 304, []byte{})
 			expect(t, what, get(url, "Accept", accept, "If-None-Match", get(s.URL+"/v1/rounds/1").Header.Get("ETag")), 200, want)
 		}
 	}
