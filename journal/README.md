@@ -316,6 +316,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PH5](bugs/PH5-counts-are-drawn.md) | The counts of groups were drawn | fixed | a tester |
 | [PH6](bugs/PH6-typed-tickets-and-broken-cells.md) | Typed tickets were ignored, and a pasted cell gave two entrants | fixed | a tester |
 | [US3](bugs/US3-bonus-and-system-bets-get-no-class.md) | A bonus game's bets and system bets got no class | fixed | a tester |
+| [LT1](bugs/LT1-tickets-and-strata-merge-unasked.md) | Two tickets, or two strata, became one unasked | fixed | a tester |
+| [LT2](bugs/LT2-relay-trusts-an-announcement.md) | The relay did not compare an announcement with the mirrors' | fixed | a tester |
 | [US2](bugs/US2-large-file-of-bets-is-not-checked.md) | A large file of bets was bound unchecked | fixed | a tester |
 | [PG1](bugs/PG1-header-drawn.md) | A header or a footer was drawn | fixed | a tester |
 | [PG2](bugs/PG2-one-word-chooses-the-column.md) | One known word chose the wrong column | fixed | a tester |

@@ -67,5 +67,6 @@ On plain bets, three runs in turn of `commit --dry-run` took 2.2 to 2.7 s of CPU
 - **Nothing found.** Twelve random announced games of about 1,500 bets each, and two samples with strata, ran through one relay on a devnet. It was killed 12 times and also paused, which cut 130 calls. Each was repeated.
   Go's and TypeScript's classes, prizes and stakes equalled those of a scorer that lists every combination. Both samples verified in TypeScript, and the one that was extended to its whole list had each item once.
   The run was repeated after the mends, with 10 kills, for Go alone. A binary of `e9cccf82` then looked up the same balls for all 12, and called no sample void.
-- **Read, and left.** With `--lines`, tickets that differ only in case are one ticket. A stratum `North` holds the rows of `North East`, which only its printed size shows. A forged index can hide a line, though it cannot add one.
-  `/draw/verify` compares the draw's stamp with the mirrors', but not the announcement's. Every call under `/draw/` takes 512 MiB, with no limit on how many run at once.
+- **Read, and mended later.** [Tickets and strata merged unasked](bugs/LT1-tickets-and-strata-merge-unasked.md), and [an announcement was not compared](bugs/LT2-relay-trusts-an-announcement.md).
+- **Limits, which the guides state.** A stray number with no title is the very text of a longer bet. A forged index can hide a line, though it cannot add one, since only the whole list shows that there is no other.
+  Calls under `/draw/` take 512 MiB each, with no limit on how many run at once. Only programs on the relay's machine can make them.

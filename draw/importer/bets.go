@@ -18,24 +18,34 @@ func betIn(w row) string {
 
 func ticketKey(bet string) string { return keysOf(TicketOf(bet), true)[0] }
 
-// repeatedIn marks the rows that share a ticket with another, or a whole bet if a ticket may have several.
+// repeatedTickets finds the bets whose ticket came before. If a ticket may have several, it finds only those that
+// write it otherwise than the first.
+func repeatedTickets(bets int, betAt func(int) string, game draw.Rules) []repeat {
+	repeats := repeatsAmong(bets, func(at int) [2]string {
+		key := ticketKey(lookOf(betAt(at)))
+		return [2]string{key, key}
+	})
+	return slices.DeleteFunc(repeats, func(p repeat) bool {
+		return game.Lotto.Lines && TicketOf(betAt(p.at)) == TicketOf(betAt(p.first))
+	})
+}
+
+// repeatedIn marks the rows of repeatedTickets, and those that share a whole bet.
 func (r *reading) repeatedIn(rows []row) []bool {
 	isRepeated := make([]bool, len(rows))
-	keyAt := func(at int) [2]string {
-		key := keysOf(betIn(rows[at]), false)[0]
-		if !r.game.Lotto.Lines {
-			key = ticketKey(key)
-		}
-		return [2]string{key, key}
+	repeats := repeatedTickets(len(rows), func(at int) string { return betIn(rows[at]) }, r.game)
+	if r.game.Lotto.Lines {
+		keysAt := func(at int) [2]string { return keysOf(betIn(rows[at]), false) }
+		repeats = append(repeats, repeatsAmong(len(rows), keysAt)...)
 	}
-	for _, p := range repeatsAmong(len(rows), keyAt) {
+	for _, p := range repeats {
 		isRepeated[p.at], isRepeated[p.first] = true, true
 	}
 	return isRepeated
 }
 
-// betsIn takes the row on which each ticket came before these rows, and adds to that.
-func (r *reading) betsIn(rows []row, tickets map[string]int) []Entry {
+// betsIn takes the first bet of each ticket that came before these rows, and adds to that.
+func (r *reading) betsIn(rows []row, tickets map[string]Entry) []Entry {
 	lotto, bets, spare := NewLotto(r.game), make([]Entry, 0, len(rows)), make([]int64, 0, 32)
 	// Two bets look the same only if their tickets do, so whole lines are kept just for the tickets that repeat.
 	lines := map[string]bool{}
@@ -66,9 +76,9 @@ func (r *reading) betsIn(rows []row, tickets map[string]int) []Entry {
 		}
 		line := keysOf(name, false)[0]
 		ticket := ticketKey(line)
-		kind, keeping, earlier := "bet", "the game's rules allow it", tickets[ticket]
+		kind, keeping, earlier := "bet", "the game's rules allow it", tickets[ticket].Row
 		if earlier == 0 {
-			tickets[ticket] = w.number
+			tickets[ticket] = Entry{w.number, name, 1}
 		} else if i, isKept := slices.BinarySearchFunc(bets, earlier, func(e Entry, n int) int { return e.Row - n }); isKept {
 			lines[keysOf(bets[i].Name, false)[0]] = true
 		}
@@ -76,6 +86,8 @@ func (r *reading) betsIn(rows []row, tickets map[string]int) []Entry {
 			fault = fmt.Errorf("its ticket is on row %d too", earlier)
 		} else if lines[line] {
 			fault = errors.New("its ticket has the same bet on an earlier row")
+		} else if fault == nil && TicketOf(name) != TicketOf(tickets[ticket].Name) {
+			fault = fmt.Errorf("its ticket is written otherwise on row %d, but would count as the same", earlier)
 		}
 		if lines[line] {
 			keeping = ""

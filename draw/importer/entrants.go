@@ -133,7 +133,7 @@ func (r *reading) candidatesIn(c *columns) []candidate {
 		if c.tickets >= 0 || c.areInName {
 			e.weight, is.ofOtherUnit = r.ticketsIn(c, w)
 		}
-		if r.drops(w) || r.lacksValue(w, used) || !r.counts(c, e, is) {
+		if r.drops(w) || r.lacksValue(w, used) || !r.counts(c, e, is) || !r.fitsStratum(c, w) {
 			continue
 		} else if math.IsNaN(e.weight) {
 			e.weight = 1
@@ -225,4 +225,19 @@ func (r *reading) putSeedsFirst(candidates []candidate, c *columns) error {
 		}
 	}
 	return nil
+}
+
+// fitsStratum asks about a name of several columns, if a stratum's name is only the start of the first.
+func (r *reading) fitsStratum(c *columns, w row) bool {
+	cell := w.cell(c.names[0])
+	if len(c.names) == 1 || !strings.Contains(cell, " ") {
+		return true
+	}
+	for _, s := range r.game.Strata {
+		if rest, begins := strings.CutPrefix(cell, s.Name); begins && strings.HasPrefix(rest, " ") {
+			why := fmt.Sprintf("%q would be in the stratum %q; if it is another, rename one", cell, s.Name)
+			return r.admits(w, "name", why, "it is in that stratum")
+		}
+	}
+	return true
 }

@@ -136,7 +136,7 @@ func (r *reading) read(rows []row, isTable bool) error {
 	}
 	if isOfBets(r.game) {
 		r.applyFormats(rows, func(int) bool { return true }, -1)
-		r.Entrants, r.Description = r.betsIn(rows, map[string]int{}), "a bet on each row"
+		r.Entrants, r.Description = r.betsIn(rows, map[string]Entry{}), "a bet on each row"
 		r.hashCells(rows, false)
 		r.noteUnseen(upTo(slices.Max(each(rows, func(w row) int { return len(w.cells) }))))
 		return nil

@@ -27,14 +27,7 @@ func ReadBets(r io.Reader, layout draw.Layout, answers Answers, game draw.Rules)
 // CheckBets gives the first doubts that [Import] would have about a file of bets that is too large for it, and was
 // read as it is. No row can be left out of such a list, so only the answers that keep rows count.
 func CheckBets(list *draw.List, answers Answers, game draw.Rules) []Doubt {
-	lotto := NewLotto(game)
-	var repeats []repeat
-	if !game.Lotto.Lines { // and a list has no bet twice
-		repeats = repeatsAmong(list.Len(), func(at int) [2]string {
-			key := ticketKey(lookOf(list.Name(at)))
-			return [2]string{key, key}
-		})
-	}
+	lotto, repeats := NewLotto(game), repeatedTickets(list.Len(), list.Name, game) // a list has no bet twice
 	// The parts are of one size, since a keno's bet is judged by its neighbours.
 	parts, keep := (list.Len()-1)/betsAtOnce+1, setOf(answers.Keep)
 	doubts := make([][]Doubt, parts)
@@ -43,11 +36,11 @@ func CheckBets(list *draw.List, answers Answers, game draw.Rules) []Doubt {
 	all.SetLimit(runtime.GOMAXPROCS(0))
 	for part := 0; part < parts && found.Load() < MostDoubts; part++ {
 		from, to := part*list.Len()/parts, (part+1)*list.Len()/parts
-		tickets, repeated := map[string]int{}, map[int]bool{}
+		tickets, repeated := map[string]Entry{}, map[int]bool{}
 		for ; len(repeats) > 0 && repeats[0].at < to; repeats = repeats[1:] {
 			repeated[repeats[0].at], repeated[repeats[0].first] = true, true
 			if earlier := repeats[0].first; earlier < from {
-				tickets[ticketKey(lookOf(list.Name(earlier)))] = list.Line(earlier)
+				tickets[ticketKey(lookOf(list.Name(earlier)))] = Entry{list.Line(earlier), list.Name(earlier), 1}
 			}
 		}
 		all.Go(func() error {

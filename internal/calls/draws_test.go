@@ -36,10 +36,11 @@ func TestALottoIsRunFromItsIDToItsPrizes(t *testing.T) {
 		id := given["draw"]
 		known, bets := object{"draw": id}, object{"bets": []string{"A 1 2 3 4 x5", "B 1 2 3 4 x1", "a 4 3 2 1 x2"}}
 		order := with(with(game, known), bets)
+		order["keep"] = []int{3} // a line of the ticket A
 		c.refuses(400, "sales are open", "/draw/plan", order)
 		time.Sleep(time.Until(closes) + 5*time.Second)
 		c.refuses(400, "too soon", "/draw/id", game)
-		c.refuses(400, "has passed", "/draw/plan", with(game, bets))
+		c.refuses(400, "has passed", "/draw/plan", with(game, object{"bets": []string{"A 1 2 x1"}}))
 		c.refuses(400, "another ID", "/draw/plan", with(order, object{"closes": closes.Add(-time.Minute)}))
 		c.refuses(400, "row 2", "/draw/plan", with(order, object{"bets": []string{"A 1 2 x1", "B 1 5 x1"}}))
 		plan := object{"plan": c.want(200, "/draw/plan", order)["plan"]}
@@ -72,6 +73,12 @@ func TestALottoIsRunFromItsIDToItsPrizes(t *testing.T) {
 		verdict, bare := player.want(200, "/draw/verify", checked), player.want(200, "/draw/find", unannounced)
 		if at := given["announced"]; at == nil || found["announced"] != at || verdict["announced"] != at || found["late"] != nil || bare["late"] != true {
 			t.Errorf("the ID was announced at %v, but gives %v and %v, and one that was not gives %v", at, found, verdict, bare)
+		}
+		forged := must(draw.Verify(must(json.Marshal(receipt)), must(published{Draw: id.(string)}.trust(c.client.Chain())),
+			func(draw.Layout) (*draw.List, error) { return nil, nil }))
+		forged.Announcement.Round-- // as a retired quorum's keys could sign
+		if err := c.compareStamps(t.Context(), forged); !strings.Contains(fmt.Sprint(err), "announcement") {
+			t.Errorf("an announcement that the mirrors do not have gives %v", err)
 		}
 		for want, more := range map[string]object{"3 8 6 16": bets, "2 7 4 14": twice} {
 			prizes := player.want(200, "/draw/winners", with(checked, more))["prizes"].([]any)

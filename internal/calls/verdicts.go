@@ -88,7 +88,7 @@ type receiptRequest struct {
 	Receipt json.RawMessage `json:"receipt"`
 }
 
-// verified also holds the receipt to the mirrors' round and stamp, which a retired committee's keys cannot forge.
+// verified also holds the receipt to the mirrors' round and stamps, which a retired committee's keys cannot forge.
 func (s *Server) verified(ctx context.Context, r receiptRequest) (receipt *draw.Receipt, list *draw.List, _ error) {
 	chain := s.client.Chain()
 	trust, err := r.trust(chain)
@@ -109,15 +109,23 @@ func (s *Server) verified(ctx context.Context, r receiptRequest) (receipt *draw.
 		err = fmt.Errorf("%w receipt: the mirrors have another value for its round", beacon.ErrInvalid)
 	}
 	if err == nil && receipt.Stamp != nil {
-		err = s.compareStamp(ctx, receipt.Stamp)
+		err = s.compareStamps(ctx, receipt)
 	}
 	return receipt, list, err
 }
 
-func (s *Server) compareStamp(ctx context.Context, stated *beacon.Stamp) error {
+func (s *Server) compareStamps(ctx context.Context, receipt *draw.Receipt) error {
+	stated := receipt.Stamp
 	_, stamp, err := s.lookUp(ctx, stated.ID)
 	if err == nil && (!bytes.Equal(stamp.Claim, stated.Claim) || stamp.Round != stated.Round) {
 		err = fmt.Errorf("%w receipt: the mirrors have another plan or round for its ID", beacon.ErrInvalid)
+	}
+	if err != nil || receipt.Announcement == nil {
+		return err
+	}
+	found, err := draw.FindAnnouncement(ctx, s.client, stamp)
+	if err == nil && (found == nil || found.Round != receipt.Announcement.Round) {
+		err = fmt.Errorf("%w receipt: the mirrors do not have its announcement", beacon.ErrInvalid)
 	}
 	return err
 }

@@ -228,3 +228,23 @@ test("every entrant of an imported list gets a sound proof", async () => {
     );
   }
 });
+
+test("tickets that differ only in case are not merged unasked", async () => {
+  const source = { name: "a.txt", bytes: Buffer.from("B7 1 2\naX 1 2\naX 3 4\nB7 3 4\nAx 5 6\n") };
+  const game = { method: "drums", drums: [{ count: 2, min: 1, max: 9, distinct: true }], lotto: { lines: true } };
+  const { doubts } = await importList(source, {}, game);
+  assert.equal(doubts.length, 1);
+  assert.match(doubts[0].text, /written otherwise on row 2/);
+  assert.deepEqual((await importList(source, { keep: [5] }, game)).doubts, []);
+});
+
+test("a stratum does not take a longer name unasked", async () => {
+  const text = "County,Batch,Ballots\nNorth,1,120\nNorth East,1,85\nSouth West,1,400\n";
+  const source = { name: "a.csv", bytes: Buffer.from(text) };
+  const game = { method: "sample", strata: ["North", "South West"].map((name) => ({ name, count: 2 })) };
+  const answers = { names: ["County", "Batch"], tickets: "Ballots" };
+  const { doubts } = await importList(source, answers, game);
+  assert.equal(doubts.length, 1);
+  assert.match(doubts[0].text, /in the stratum "North"/);
+  assert.deepEqual((await importList(source, { ...answers, keep: [3] }, game)).doubts, []);
+});

@@ -57,6 +57,16 @@ function sumRows(rows: Row[], columns: Columns, r: Reading): Set<Row> {
   return new Set([...sums, ...(r.asksLess ? [] : groupCounts(rows, columns))]);
 }
 
+/** Asks about a name of several columns, if a stratum's name is only the start of the first. */
+function fitsStratum(row: Row, { names }: Columns, r: Reading): boolean {
+  const cell = row.cells[names[0]] ?? "";
+  if (names.length === 1 || !cell.includes(" ")) return true;
+  const stratum = r.game.strata?.find(({ name }) => cell[name.length] === " " && cell.startsWith(name));
+  if (!stratum) return true;
+  const why = `${quote(cell)} would be in the stratum ${quote(stratum.name)}; if it is another, rename one`;
+  return r.admits(row, "name", why, "it is in that stratum");
+}
+
 /** Gives each row one verdict: it counts, it is left out, or it is asked about. */
 function candidatesIn(columns: Columns, r: Reading): Candidate[] {
   const { header, body, names, tickets } = columns;
@@ -112,7 +122,8 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
       : tickets < 0
         ? 1
         : ticketsIn(source.cells[tickets], r);
-    if (counts(source, name, weight)) candidates.push({ row: source.number, name, weight: weight || 1, source });
+    if (counts(source, name, weight) && fitsStratum(source, columns, r))
+      candidates.push({ row: source.number, name, weight: weight || 1, source });
   }
   askEnd(columns, candidates.at(-1)?.source, r);
   return candidates;

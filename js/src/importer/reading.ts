@@ -8,7 +8,7 @@ import type { Grid } from "./sheet.js";
 export type Source = { readonly name: string; readonly bytes: Uint8Array } | string;
 
 /** What the list is for. With integers or drums, it is a file of bets. */
-export type Game = Partial<Pick<Rules, "method" | "seeds" | "count" | "range" | "drums" | "lotto">>;
+export type Game = Partial<Pick<Rules, "method" | "seeds" | "count" | "range" | "drums" | "lotto" | "strata">>;
 
 /** What the organiser says about a file. A column is its number from 1, or its title. */
 export interface Answers {
