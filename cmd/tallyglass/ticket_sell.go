@@ -45,6 +45,7 @@ prints the same tickets. Without one, each run makes new draws.
 	}
 	f.addFlags(cmd)
 	cmd.Flags().StringVar(&f.office, "office", "office", "the `FOLDER` that has the office's key and its sales")
+	addAlwaysJSONFlag(cmd)
 	return cmd
 }
 
