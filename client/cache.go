@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -13,12 +14,13 @@ import (
 	"sync/atomic"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // WithCache has [Dial] start from the handovers that earlier runs have checked, which the client keeps in a folder.
 // Nobody else may be able to write there. A file that is damaged, or was made in another folder, is passed over,
-// and so is a folder that cannot be written. Any number of clients and chains may share one.
+// and so is one that no server bears out, or a folder that cannot be written. Clients and chains may share one.
 //
 // After 7,200 handovers that saves about 6 s of CPU at each start. There is none by default, because a library cannot
 // know where a program may write. Give one to a program that starts often. See journal/keeping-the-lineage.md.
@@ -71,29 +73,110 @@ func replace(path string, data []byte) error {
 	return os.Rename(f.Name(), path)
 }
 
-// recall extends a new chain by what is kept, unless that lacks the trusted committee. It might then be a forgery
-// that an earlier run was shown, and would shut out the true lineage.
-func (l *lineage) recall(chain *beacon.Chain) {
+// A memory is a kept lineage, with the servers that show its last handover now.
+//
+// An earlier run may have been shown a forgery by retired keys. So it saves checks, and is no ground for belief:
+// it stands for what those servers would have sent, and the others are asked as a new client would ask them.
+type memory struct {
+	data    []byte // nil if there is none, or no server shows it
+	number  uint64 // of its last handover
+	newest  spec.Hash
+	showing []*source
+}
+
+// rememberAside begins [Client.remember], and returns what waits for it.
+func (c *Client) rememberAside(ctx context.Context) func() memory {
+	var m memory
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		m = c.remember(ctx)
+	}()
+	return func() memory {
+		<-done
+		return m
+	}
+}
+
+// remember reads the kept lineage, unless that lacks the trusted committee, and asks all servers for its end.
+func (c *Client) remember(ctx context.Context) (m memory) {
+	l := c.lineage
 	if l.kept == nil {
-		return
+		return m
 	}
-	file, err := os.ReadFile(l.kept.path())
-	if err != nil || len(file) < sha256.Size {
-		return
+	data := l.kept.read()
+	page, err := spec.ParseLineage(data)
+	if err != nil || len(page.Handovers) == 0 {
+		return m
 	}
-	stated, data := file[:sha256.Size], file[sha256.Size:]
-	if tag, err := l.kept.tag(data); err != nil || !bytes.Equal(tag, stated) {
-		return
+	holds := func(h *spec.Handover) bool {
+		return h.Header.Committee == spec.Hash(*l.trusted) || h.Header.NextCommittee == spec.Hash(*l.trusted)
 	}
-	if _, reached := l.trustedIn(chain); !reached {
-		brings := func(h *spec.Handover) bool { return h.Header.NextCommittee == spec.Hash(*l.trusted) }
-		if page, err := spec.ParseLineage(data); err != nil || !slices.ContainsFunc(page.Handovers, brings) {
-			return
+	if l.trusted != nil && !slices.ContainsFunc(page.Handovers, holds) {
+		return m
+	}
+	m.number, m.newest = uint64(len(page.Handovers)), page.Handovers[len(page.Handovers)-1].Header.NextCommittee
+	m.showing = c.showing(ctx, m.number, m.newest)
+	if len(m.showing) > 0 {
+		m.data = data
+	}
+	return m
+}
+
+// showing returns the servers whose handover of some number brings a committee. A late one is left out.
+func (c *Client) showing(ctx context.Context, number uint64, committee spec.Hash) (all []*source) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer c.clock.afterFunc(hearing.Patience, cancel).stop()
+	brings := func(h *spec.Handover) bool { return h.Header.NextCommittee == committee }
+	answers := make(chan *source, len(c.servers))
+	for _, src := range c.hearings.sources {
+		go func() {
+			body, _ := (&pager{client: c, server: src.url}).fetch(ctx, asking{from: number})
+			if page, err := spec.ParseLineage(body); err != nil || !slices.ContainsFunc(page.Handovers, brings) {
+				src = nil
+			}
+			answers <- src
+		}()
+	}
+	for range c.servers {
+		src := <-answers
+		if src != nil {
+			all = append(all, src)
+			defer c.clock.afterFunc(hedge, cancel).stop()
 		}
 	}
-	_ = chain.RecallLineage(data) // what it lacks is fetched
-	l.recalled.Store(uint64(len(chain.Committees()) - 1))
-	l.kept.saved.Store(int64(knowledge(chain.Committees())))
+	return all
+}
+
+// read returns nil for a file that is missing, damaged or foreign.
+func (k *kept) read() []byte {
+	file, err := os.ReadFile(k.path())
+	if err != nil || len(file) < sha256.Size {
+		return nil
+	}
+	stated, data := file[:sha256.Size], file[sha256.Size:]
+	if tag, err := k.tag(data); err != nil || !bytes.Equal(tag, stated) {
+		return nil
+	}
+	return data
+}
+
+// recall extends a new chain by a memory.
+func (l *lineage) recall(chain *beacon.Chain, m memory) {
+	if m.data != nil && chain.RecallLineage(m.data) == nil { // what it lacks is fetched
+		l.kept.saved.Store(int64(knowledge(chain.Committees())))
+	}
+}
+
+// spare keeps the servers that have shown a memory from being asked for it again, if the chain has it.
+func (m memory) spare(chain *beacon.Chain) {
+	known := chain.Committees()
+	if m.number < uint64(len(known)) && spec.Hash(known[m.number].Hash) == m.newest {
+		for _, src := range m.showing {
+			src.agreed = m.number
+		}
+	}
 }
 
 // keep saves a chain's lineage if that has grown. A failure costs only the next run's time.

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"bytes"
-	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
@@ -75,21 +75,47 @@ func TestAClientKeepsWhatItHasChecked(t *testing.T) {
 		runWith(t, renewing(), 33, client.WithCache(filepath.Join(path, "below a file")))
 	})
 
-	bubble(t, "and a forgery that it has kept is a conflict, unless a committee is trusted", func(t *testing.T) {
-		cache, n, forgery := client.WithCache(t.TempDir()), renewing(), chaintest.Renewing(1, 35)
-		forgery.Renew(37, 1) // so that its next keys are others
+	forgery := chaintest.Renewing(1, 35)
+	forgery.Renew(37, 1) // so that its next keys are others
+	for range 7 {
 		forgery.RenewOnce()
-		runWith(t, forgery, 36, cache)
-		f := newFleet(serving(n, 40))
-		c := chaintest.Must(client.Dial(t.Context(), beacon.Hash(n.Hash()), f.urls(), f.option(), cache))
-		if _, err := c.Committees(t.Context()); !errors.Is(err, client.ErrConflict) || !strings.Contains(err.Error(), ".lineage") {
-			t.Errorf("with the true server: %v", err)
-		}
-		trusted := client.WithCommittee(beacon.Hash(n.Committee(38).ID()))
-		for _, want := range []bool{true, false} {
-			if _, fromStart := runWith(t, n, 40, cache, trusted); fromStart != want {
-				t.Errorf("it asked for the first handover: %v", fromStart)
+	}
+	fooled := func(t *testing.T) client.Option {
+		cache := client.WithCache(t.TempDir())
+		runWith(t, forgery, 42, cache)
+		return cache
+	}
+	bubble(t, "and a forgery that it has kept goes with its server", func(t *testing.T) {
+		for _, trusted := range []uint64{0, 2, 38} {
+			options := []client.Option{fooled(t)}
+			if trusted > 0 {
+				options = append(options, client.WithCommittee(beacon.Hash(renewing().Committee(trusted).ID())))
 			}
+			for _, want := range []bool{true, false} {
+				if _, fromStart := runWith(t, renewing(), 40, options...); fromStart != want {
+					t.Errorf("with committee %d, it asked for the first handover: %v", trusted, fromStart)
+				}
+			}
+		}
+	})
+
+	// The honest server answers each request in time, but not two in a row.
+	bubble(t, "and a forgery that it has kept costs an honest server no second request", func(t *testing.T) {
+		for _, cache := range []client.Option{client.WithCache(t.TempDir()), fooled(t)} {
+			forger := serving(forgery, 42)
+			f := newFleet(forger, forger, slow(1500*time.Millisecond, serving(renewing(), 40)))
+			c := chaintest.Must(client.Dial(t.Context(), beacon.Hash(forgery.Hash()), f.urls(), f.option(), cache))
+			wantConflict(t, errorOf(c.Lookahead(t.Context())))
+		}
+	})
+
+	bubble(t, "and a silent server does not cost it that", func(t *testing.T) {
+		cache, n := client.WithCache(t.TempDir()), renewing()
+		runWith(t, n, 40, cache)
+		f, began := newFleet(serving(n, 40), slow(time.Minute, serving(n, 40))), time.Now()
+		c := chaintest.Must(client.Dial(t.Context(), beacon.Hash(n.Hash()), f.urls(), f.option(), cache))
+		if known, took := len(c.Chain().Committees()), time.Since(began); known != 41 || took > time.Second/2 {
+			t.Errorf("it has %d committees after %v", known, took)
 		}
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -19,10 +18,9 @@ const newsLimit = 2 * timeout
 
 // lineage is a client's watch over the changes of committee.
 type lineage struct {
-	trusted  *beacon.Hash  // a committee that the true lineage holds
-	given    uint64        // the newest handover that the client has from its caller, and not on a server's word alone
-	kept     *kept         // or nil
-	recalled atomic.Uint64 // the newest handover that earlier runs have kept
+	trusted *beacon.Hash // a committee that the true lineage holds
+	given   uint64       // the newest handover that the client has from its caller, and not on a server's word alone
+	kept    *kept        // or nil
 	// verifying has one place, which servers' pages get in the order in which they came.
 	// So only the first pays for decoding the keys.
 	verifying chan struct{}
@@ -177,9 +175,6 @@ func (c *Client) learnFrom(
 			if trusted, reached := c.lineage.trustedIn(chain); !reached || conflict.Committee < trusted {
 				return errLacksTrusted
 			}
-			if kept := c.lineage.kept; kept != nil {
-				err = fmt.Errorf("%w (earlier runs keep their lineage in %s)", err, kept.path())
-			}
 			c.lineage.stop(&ServerError{redacted(server), err})
 		}
 		return err
@@ -210,14 +205,13 @@ func newsIn(l *spec.Lineage, known []beacon.Committee) *spec.Lineage {
 
 var errLacksTrusted = fmt.Errorf("%w lineage: it lacks the committee that this client trusts", beacon.ErrInvalid)
 
-// reachTrusted confirms a server's genesis, by what earlier runs have kept or else by that server's lineage.
+// reachTrusted confirms a server's genesis.
 // Each server's answer has a chain of its own, so a false lineage spoils no other.
 func (c *Client) reachTrusted(ctx context.Context, server string, chain *beacon.Chain) error {
 	reached := func() bool {
 		_, ok := c.lineage.trustedIn(chain)
 		return ok
 	}
-	c.lineage.recall(chain)
 	if reached() {
 		return nil
 	}

@@ -60,9 +60,14 @@ Weights of the form a + bλ need half the doublings. In Go they saved nothing th
 | damaged, cut short, or another chain's | A checksum covers all of it, so it is passed over and replaced. Committees' hashes would not do, since they leave out the certificates, which go into receipts. |
 | copied from somebody else | In Go the checksum is keyed by a secret in the same folder, so it is passed over. TypeScript's caller must supply a place that only it can write to. |
 | old | The client asks from its newest handover on. A hearing is held as ever. |
-| a forgery by retired keys, which an earlier run was shown | An honest server makes it a conflict, and Go's error names the file. With a trusted committee that it lacks, it is passed over. |
+| a forgery by retired keys, which an earlier run was shown | It is passed over and replaced, unless a listed server still shows it, or if it lacks the trusted committee. |
 
 The commands keep it by default. The libraries need to be given a place. Go keeps no genesis, which costs 0.3 s, and writes nothing until there are over 32 handovers.
+
+## What an attack found
+
+At first a client believed what it had kept. One mirror with retired keys could then make every later run end in a conflict, even with only honest servers listed. It also cost an honest server a second request in a hearing.
+Now a client first asks every server for the last kept handover. What is kept stands only for those that show it, and the others are asked from the start. That adds a round trip, which Go makes beside the genesis. The figures above are from before this change.
 
 Not built: a proof of the whole lineage, which would be a new format and a prover; and batches for a new server, which checks each handover once in its life.
 

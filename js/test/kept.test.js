@@ -100,11 +100,25 @@ describe("a client that keeps what it has checked", () => {
     assert.equal(await run({ getItem: fail, setItem: fail }, handovers), "1");
   });
 
-  test("meets a forgery that it has kept as a conflict, unless a committee is required", async () => {
+  function fooled() {
     const forged = chainFor({ chain: "changing", known: 0 });
     forged.extend(JSON.stringify({ handovers: fork }));
-    const keep = place(forged.save());
-    await assert.rejects(run(keep, handovers), { code: "conflict" });
-    assert.equal(await run(keep, handovers, { committee: knowing(2).progress.committee }), "1");
+    return place(forged.save());
+  }
+
+  test("drops a forgery that it has kept, once no server shows that", async () => {
+    for (const more of [{}, { committee: knowing(2).progress.committee }]) {
+      const keep = fooled();
+      await run(keep, handovers, more);
+      assert.equal(keep.items.get(key), knowing(3).save());
+    }
+  });
+
+  test("asks from the start a server that does not show what is kept", async () => {
+    const { connect, asked } = network({ lineage: handovers }, { lineage: handovers.slice(0, 2) });
+    await (await connect({ keep: place(knowing(3).save()) })).get(1);
+    const firstOf = (name) => asked.find(({ server, search }) => server === name && search.includes("heights")).search;
+    assert.match(firstOf("s0"), /from=3&/);
+    assert.match(firstOf("s1"), /from=1&/);
   });
 });

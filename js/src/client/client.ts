@@ -146,17 +146,21 @@ export class Client {
   static async connect(hash: string, urls: readonly string[], options: ConnectOptions = {}) {
     const trusted = trustedHash(hash);
     const kept = options.keep && new Kept(options.keep, trusted);
-    const loaded = await kept?.load(options.committee && trustedHash(options.committee, "committee"));
-    const client = loaded ? new Client(loaded, urls, options) : await Client.#start(trusted, urls, options);
-    if (loaded) await client.#hearings.heard();
+    const servers = new Servers(trusted, urls, options);
+    const required = options.committee && trustedHash(options.committee, "committee");
+    const loaded = kept && (await kept.load(servers, required, options.signal));
+    const client = loaded ? new Client(loaded.chain, servers, options) : await Client.#start(trusted, servers, options);
+    if (loaded) {
+      client.#hearings.doubtAllBut(loaded.showing);
+      await client.#hearings.heard();
+    }
     options.signal?.throwIfAborted();
     client.#handovers.onWhole = () => void kept?.save(client.chain);
     void kept?.save(client.chain);
     return client;
   }
 
-  static async #start(trusted: string, urls: readonly string[], options: ConnectOptions): Promise<Client> {
-    const servers = new Servers(trusted, urls, options);
+  static async #start(trusted: string, servers: Servers, options: ConnectOptions): Promise<Client> {
     // The hash binds every byte, so no other server could do better once it matches. The keys are checked afterwards.
     const verify = (body: Uint8Array) => Chain.verify(body, trusted, (steps, chain) => ({ steps, chain }));
     const query = { what: "the genesis", path: "/v1/info", limit: MAX_DOCUMENT, verify, hurried: true };

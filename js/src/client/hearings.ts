@@ -96,6 +96,11 @@ export class Hearings {
     this.#margin = between(this.#span / 5, this.#span / 3);
   }
 
+  /** The other servers have not shown the lineage with which the client began, and so are asked for all of theirs. */
+  doubtAllBut(showing: readonly number[]): void {
+    for (const [mirror, source] of this.#sources.entries()) if (!showing.includes(mirror)) source.agreed = 0;
+  }
+
   /** In a break, nothing asks the servers that a hearing went on without. So new streams begin late. */
   noteFollowing(isFollowing: boolean): void {
     if (this.#followingSince === undefined) this.#onTimeUntil = this.#confirmedUntil = -Infinity;
