@@ -138,6 +138,11 @@ export class BaseClient {
     if (this.chain.lineage.lacksRequired) await this.#reachRequired(signal);
   }
 
+  /** @internal Has the servers that do not show a kept lineage asked for all of theirs. */
+  doubtAllBut(showing: readonly number[]): void {
+    this.#hearings.doubtAllBut(showing);
+  }
+
   /** @internal Returns once the first hearing is over. */
   heard(): Promise<void> {
     return this.#hearings.heard();
@@ -695,17 +700,20 @@ export class Client extends BaseClient {
     const trusted = trustedHash(hash);
     const kept = options.keep && new Kept(options.keep, trusted);
     const required = options.committee && trustedHash(options.committee, "committee");
-    const loaded = kept && (await orAbort(kept.load(required), options.signal));
-    const client = loaded ? new Client(loaded, urls, options) : await Client.#start(trusted, urls, options);
-    if (loaded) await orAbort(client.heard(), options.signal);
+    const servers = new Servers(trusted, urls, options);
+    const loaded = kept && (await orAbort(kept.load(servers, required, options.signal), options.signal));
+    const client = loaded ? new Client(loaded.chain, servers, options) : await Client.#start(trusted, servers, options);
+    if (loaded) {
+      client.doubtAllBut(loaded.showing);
+      await orAbort(client.heard(), options.signal);
+    }
     options.signal?.throwIfAborted();
     client.onWholeLineage(() => void kept?.save(client.chain));
     void kept?.save(client.chain);
     return client;
   }
 
-  static async #start(trusted: string, urls: readonly string[], options: ConnectOptions): Promise<Client> {
-    const servers = new Servers(trusted, urls, options);
+  static async #start(trusted: string, servers: Servers, options: ConnectOptions): Promise<Client> {
     // The hash binds every byte, so no other server could do better once it matches. The keys are checked afterwards.
     const verify = (body: Uint8Array) => Chain.verify(body, trusted, (steps, chain) => ({ steps, chain }));
     const { steps, chain } = await servers.ask(genesisQuery("/v1/info", verify), options.signal);
