@@ -18,4 +18,4 @@ No test, limit, load or seed changed. `.ci/run wide` plays what is left out, on 
 
 We tried the sample beside the other stages and much other work. The load average was 70, and seven of its 16 scenarios failed. Six had a late first round.
 In `backlog` a block did not come within 39 s. Its logs were not kept; three runs at a high priority then passed, with that block after 2.8 to 10.9 s. Members make blocks at a low priority, so we suspect starving, but have not shown it.
-On a small machine the sample now runs beside nothing but idle schedules.
+The offices failed likewise, twice. On a small machine both now run beside nothing but idle schedules.
