@@ -219,10 +219,31 @@ func FuzzPlan(f *testing.F) {
 		}
 		if p.Entrants == nil {
 			p.result(newChooser(p.Hash()), nil, 0)
-		} else if p.Entrants.Count < 100 {
+		} else if p.Entrants.Count < 100 && len(p.Strata) == 0 {
 			p.result(newChooser(p.Hash()), numbered(int(p.Entrants.Count)), 0)
+		} else if p.Entrants.Count < 100 {
+			drawFromStrata(t, p)
 		}
 	})
+}
+
+// drawFromStrata gives each stratum some entrants. Like Plan.CheckList, it lets no list through that does not fit.
+func drawFromStrata(t *testing.T, p *Plan) {
+	var names Names
+	for _, s := range p.Strata {
+		for i := range p.Entrants.Count {
+			names.Names = append(names.Names, strings.TrimLeft(fmt.Sprint(s.Name, " ", i), " "))
+		}
+	}
+	list, err := names.List()
+	if err != nil || list == nil {
+		return
+	} else if _, err := p.Populations(list); err != nil {
+		return
+	}
+	if sample := p.result(newChooser(p.Hash()), list, 0).Sample; uint64(len(sample)) != p.Size() {
+		t.Fatalf("drew %d of %d", len(sample), p.Size())
+	}
 }
 
 // BenchmarkTenMillion reads a list, commits, draws and writes the receipt.
