@@ -76,7 +76,7 @@ func playUnreadableFile(r *Run) {
 	file, _ := store.Locate(filepath.Join(p.Dir, "store"), r.Net.Chain, store.Commitments, 0)
 	calls := filepath.Join(r.Net.Dir, "calls")
 	strace := exec.CommandContext(r.ctx, "strace", "-f", "-qq", "-s0", "-o", calls, "-p", strconv.Itoa(p.Run().Pid),
-		"-P", file, "-e", "trace=pread64,pwrite64", "-e", "inject=pread64:error=EIO")
+		"-P", file, "-e", "trace=pread64,preadv2,pwrite64", "-e", "inject=pread64,preadv2:error=EIO")
 	r.must(strace.Start())
 	mend := sync.OnceFunc(func() { _, _ = strace.Process.Signal(os.Interrupt), strace.Wait() })
 	defer mend()
