@@ -105,7 +105,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
 - [A chain for draws](chain-for-draws.md)
-- [Postmarks](postmarks.md)
+- [Postmarks](postmarks.md), and [on real machines](postmarks-in-five-regions.md)
 - [Keeping every ticket](keeping-every-ticket.md)
 - [Copies of an office's folder](copies-of-an-office.md)
 - [Selling postmarked tickets, and orders that are safe to repeat](selling-postmarked-tickets.md)

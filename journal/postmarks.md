@@ -74,6 +74,7 @@ A product in variable time would bring it to about 0.22 (c), so we are at 2.5 ti
 
 ## Results
 
+[Later runs](postmarks-in-five-regions.md) were longer, and on 40 machines.
 These are at 120 members and 10 mirrors on one machine of 32 AMD EPYC cores, with five regions imitated between the members (m).
 120 real offices sold 1,000 tickets a second for 24 s, from a cold start. A buyer's own client accepted each ticket and verified its result. Each row is one run.
 
