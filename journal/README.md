@@ -92,6 +92,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [A million clients on one machine](a-million-clients.md)
 - [Parked streams: the gate](parked-streams.md)
 - [The keeper](keeper.md)
+- [A million parked streams](a-million-streams.md)
 - [Endless streams, which also bring seals](endless-streams.md), and why hearings lose nothing
 - [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)
 - [Nobody is trusted for a place in a list](pins-and-lists.md)

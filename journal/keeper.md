@@ -2,7 +2,7 @@
 
 [The gate](parked-streams.md) showed that a million made-up streams can be swept in about 300 ms on eight cores. This entry is about parking real ones. [The manual](../docs/KEEPER.md) says what it does.
 
-**Parking works, and its lag at full size is not yet measured.** Go, curl and Node read every byte through loss and restarts. The most that have been parked at once is 412,416.
+**Parking works, and [a later entry](a-million-streams.md) measures it at full size.** Go, curl and Node read every byte through loss and restarts. The most that were parked here is 412,416.
 Figures are measured unless they are called calculated.
 
 ## Why no nonce seals two texts
