@@ -134,6 +134,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [The TypeScript client on feeds and tiles](typescript-feeds.md), and the embedded live view
 - [Tiles](tiles.md): history as files, and many openings in one check
 - [Exports](exports.md): history that can be checked again, and served by any web server
+- [A year of history, measured](a-year-of-history.md)
 - [Listing one organiser's draws](listing-draws.md)
 - [Checking history](checking-history.md): years of rounds in batches, with guesses that gnark-crypto checks
 - [Verifying a round in 5 ms in TypeScript](typescript-speed.md) (version 2)

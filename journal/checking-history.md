@@ -107,6 +107,6 @@ Reading found no way past a batch, nor past a bookmark. Exports were killed 11 t
 - Own multiplications on gnark-crypto's additions came to about 490 µs a dealer on paper, against 410 for guesses, with more code.
 - Openings are fetched only where seals are held, so requests for 64 seals had kept their batches small. A refill still reads each seal back twice.
 - A night no longer finds damage to an old tile. Reading 13 GB in a minute would take 220 MB and 11,000 files a second from a cold disk, so that is left to `verify`.
-- The figures for a whole year are still to be measured: `tallylab years --bin TALLYGLASS --dir DIR --cores 1,8,32`.
+- [A whole year](a-year-of-history.md) has since been measured.
 
 The first guess was that batching alone would do. It left `verify` at 8,000 and shares at 205, with half of the time in square roots.

@@ -19,3 +19,10 @@ No test, limit, load or seed changed. `.ci/run wide` plays what is left out, on 
 We tried the sample beside the other stages and much other work. The load average was 70, and seven of its 16 scenarios failed. Six had a late first round.
 In `backlog` a block did not come within 39 s. Its logs were not kept; three runs at a high priority then passed, with that block after 2.8 to 10.9 s. Members make blocks at a low priority, so we suspect starving, but have not shown it.
 The offices failed likewise, twice. On a small machine both now run beside nothing but idle schedules.
+
+## The first wide run
+
+It took 28 minutes, and found two faults that the small run could not have, or only by luck. Both were in tests, and a second reader checked each mend.
+
+- `unreadable-file` failed because its fault never struck. It made `pread64` fail, and the store had begun to try `preadv2` first. It now fails both, and passes. The other 129 scenarios passed.
+- `FuzzPlan` drew from a list that was in none of a plan's strata, which every real caller refuses first. It now makes a list that fits.
