@@ -85,7 +85,9 @@ describe("against a devnet", { timeout: 240_000 }, () => {
     const packed = run("npm", ["pack", "--silent", "--ignore-scripts", "--pack-destination", net.dir], here);
     mkdirSync(inDir("node_modules/tallyglass"), { recursive: true });
     run("tar", ["xzf", packed, "--strip-components=1", "-C", "node_modules/tallyglass"], net.dir);
-    for (const name of ["node_modules/@noble", "node_modules/undici"]) symlinkSync(join(here, name), inDir(name));
+    for (const name of ["@noble", "fflate", "undici"]) {
+      symlinkSync(join(here, "node_modules", name), inDir(`node_modules/${name}`));
+    }
 
     const readme = readFileSync(inDir("node_modules/tallyglass/README.md"), "utf8");
     const example = [...readme.matchAll(/```js\n(.*?)```/gs)].map(([, code]) => code).join("\n");
