@@ -26,3 +26,18 @@ It took 28 minutes, and found two faults that the small run could not have, or o
 
 - `unreadable-file` failed because its fault never struck. It made `pread64` fail, and the store had begun to try `preadv2` first. It now fails both, and passes. The other 129 scenarios passed.
 - `FuzzPlan` drew from a list that was in none of a plan's strata, which every real caller refuses first. It now makes a list that fits.
+
+## The first small run
+
+**It took 68 minutes, where we had calculated 60,** and 26,000 core-seconds. The host took nothing. It failed in one test, which links the package's dependencies by hand and lacked a new one.
+
+| part | seconds | core-seconds |
+| --- | --- | --- |
+| installing and compiling, with a warm cache | 84 | 625 |
+| the queues, of which `race` used 9,417 and `test` 3,805 | 2,468 | about 17,000 |
+| `fuzz` | 229 | 1,748 |
+| `sample`; `offices`, with the spare schedules | 369; 213 | about 4,000 |
+| `web`, `deploy`, `live`, `namespaces` | 517 | 1,688 |
+| `control`, `bias` | 200 | 827 |
+
+So a machine that is a third slower would not end within 90 minutes. `live` waits for `web`, since both build the TypeScript client, and the last 12 minutes leave over half of the cores idle.
