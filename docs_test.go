@@ -39,13 +39,17 @@ func filesEndingIn(t *testing.T, suffix string) (paths []string) {
 
 var fencedCode = regexp.MustCompile("(?ms)^ *```.*?^ *```")
 
-// readProse returns a file without its fenced code.
-func readProse(t *testing.T, path string) string {
+func read(t *testing.T, path string) string {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return fencedCode.ReplaceAllString(string(text), "")
+	return string(text)
+}
+
+// readProse returns a file without its fenced code.
+func readProse(t *testing.T, path string) string {
+	return fencedCode.ReplaceAllString(read(t, path), "")
 }
 
 // captures returns the first group of each match.
@@ -85,6 +89,21 @@ func TestRelativeLinksResolve(t *testing.T) {
 	}
 }
 
+func TestThePagesStayShort(t *testing.T) {
+	limits := map[string]int{"README.md": 1200, "CHANGELOG.md": 1200, "docs/": 62_000}
+	for prefix, limit := range limits {
+		words := 0
+		for _, page := range filesEndingIn(t, ".md") {
+			if strings.HasPrefix(page, prefix) {
+				words += len(strings.Fields(read(t, page)))
+			}
+		}
+		if words > limit {
+			t.Errorf("%s has %d words, and may have %d", prefix, words, limit)
+		}
+	}
+}
+
 func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
 	index := readProse(t, "journal/README.md")
 	for _, page := range filesEndingIn(t, ".md") {
@@ -95,11 +114,20 @@ func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
 	}
 }
 
+// bugsUnder returns the IDs of the bugs that one section of a page links to.
+func bugsUnder(t *testing.T, page, heading string) []string {
+	_, section, _ := strings.Cut(readProse(t, page), "\n## "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	return captures(`journal/bugs/(\w+)-`, section)
+}
+
 // A fix must take away both the mark on its test and its line, and a new mark needs a line.
 func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
-	_, section, _ := strings.Cut(readProse(t, "README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed := captures(`\[(\w+)\]\(journal/bugs/`, strings.Join(captures(`(?m)^\|([^|]*)\|`, section), " "))
+	listed := append(bugsUnder(t, "README.md", "Known issues"), bugsUnder(t, "docs/SECURITY.md", "What cannot be fixed")...)
+	inFull := captures(`(?m)^\| \[(\w+)\]\(bugs/`, readProse(t, "journal/open-bugs.md"))
+	if !slices.Equal(slices.Compact(slices.Sorted(slices.Values(listed))), slices.Sorted(slices.Values(inFull))) {
+		t.Errorf("the known issues are %v, but journal/open-bugs.md has %v", listed, inFull)
+	}
 	var marked []string
 	for _, path := range append(filesEndingIn(t, "_test.go"), filesEndingIn(t, ".test.js")...) {
 		if path != "internal/testkit/known/known_test.go" && path != "js/test/known.test.js" { // those test the marks themselves
@@ -108,12 +136,12 @@ func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
 	}
 	for _, id := range marked {
 		if !slices.Contains(listed, id) {
-			t.Errorf("a test of %s is expected to fail, but the README's known issues do not list it", id)
+			t.Errorf("a test of %s is expected to fail, but the known issues do not list it", id)
 		}
 	}
 	for _, id := range listed {
 		if !slices.Contains(marked, id) {
-			t.Errorf("the README's known issues list %s, but no test of it is expected to fail", id)
+			t.Errorf("the known issues list %s, but no test of it is expected to fail", id)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # The journal
 
-**Start with [the story in ten decisions](story.md).** It is one page, and says how Tallyglass came to be built as it is.
+**Start with [the story](story.md).** It is short, and says how Tallyglass came to be built as it is.
 
 The rest of this page is an index. There is one file for each decision, which gives the problem, the options with their numbers, what failed, and the wrong guesses.
 [The architecture page](../docs/ARCHITECTURE.md#glossary) explains the words. Each file has the figures from when its
@@ -93,6 +93,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Parked streams: the gate](parked-streams.md)
 - [The keeper](keeper.md)
 - [A million parked streams](a-million-streams.md)
+- [Leases or streams](leases-or-streams.md): why both stay
 - [Endless streams, which also bring seals](endless-streams.md), and why hearings lose nothing
 - [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)
 - [Nobody is trusted for a place in a list](pins-and-lists.md)
@@ -203,6 +204,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [What each version changed](versions.md)
 - [What the promises traded](promises-traded.md)
 - [Where the documents disagreed](contradictions.md)
+- [The open bugs in full](open-bugs.md)
 - [Remainders that no test shows](remainders.md)
 - [Folders and names, and the product's size](folders-and-names.md) (version 2)
 - [A newcomer's trial of the documents](newcomer-trial.md) (version 2)

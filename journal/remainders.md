@@ -1,6 +1,6 @@
 # Remainders that no test shows
 
-Some pages of bugs, even of fixed ones, end with a case that is left. We searched them for such cases, and put each into the row of [the known issues](../README.md#known-issues) that has its cause.
+Some pages of bugs, even of fixed ones, end with a case that is left. We searched them for such cases, and put each into the row of [the open bugs](open-bugs.md) that has its cause.
 That row's test shows the cause, but not these cases. Unless a figure is given, they were read and not run.
 
 | row | the case | from |

@@ -1,7 +1,78 @@
 # What each version changed
 
 This is the full account of versions 1 to 3, and of the work that followed them, with the newest first. It is kept as it was written.
-[The changelog](../CHANGELOG.md) has what a user must do to upgrade.
+[The changelog](../CHANGELOG.md) has the newest release, and [the page on upgrading](../docs/UPGRADING.md) has what a user must do.
+
+## The changelog of `e9cccf82`
+
+These are the changes since `a16f3d4`, as that release listed them.
+
+### For its operators
+
+- Later upgrades [need no stop](../docs/OPERATING.md#switching-protocol), and members [learn each other's addresses](../docs/OPERATING.md#moving-a-member).
+- `setup` prepares a machine, `keys` handles [backups](../docs/OPERATING.md#backups), and `health` checks a server. All commands but the servers read `/etc/tallyglass/tallyglass.toml` by default.
+- There are [relays](../docs/OPERATING.md#relays), [datagrams for large crowds](../docs/OPERATING.md#a-million-viewers), and [a quick chain for draws](../docs/OPERATING.md#a-chain-for-draws).
+- A missing or damaged tile of an `--archive` no longer keeps its neighbours from being fetched, and `nginx.conf` sends most reads past a mirror that hangs.
+- Links of 100 Mbit/s serve [300 members](../docs/OPERATING.md#more-members), and `genesis` warns of more. A member needs less CPU, and a few dozen MiB more memory.
+- A new chain has a lookahead of about 6 minutes, and not 10, so you have only 5 minutes to prevent a halt. Existing chains keep their timing.
+- A change takes one block longer, and no safe resume can undo it. `resume --give-up` abandons a lost block.
+- A server waits for a file that it cannot read. If that lasts, [move the file away](../docs/RUNBOOK.md#a-file-cannot-be-read).
+- Caches keep a seal or shares for ever only once no resume can change them, and a round once the next block is sealed.
+
+### Readers and organisers
+
+- You can read from [any language](../docs/guides/other-languages.md), verify in [Solidity](../evm/README.md), and [export history](../docs/guides/history.md).
+- There are [dice, hidden cards and sealed bids](../docs/guides/games.md), [series and batches of draws](../docs/guides/tickets.md), and [samples of ballots](../docs/guides/audit.md#sampling-ballots).
+- Draws take `.xlsx` workbooks, and save the imported list as `plan.list.csv`.
+- Every command with a result takes `--json`, but for `lock`, `unlock` and `draw stream`, which write raw bytes. Those that verify also print who founded the chain, and who signed.
+- Clients read the past faster. A read takes 2.5 s if half of the mirrors hang or are dead, and none is pinned, so drop dead ones.
+
+### Fixed for readers
+
+[The journal](README.md#bugs) lists these and all other fixes.
+
+- Both clients ask a silent mirror again before a later read, which then takes up to 0.75 s. A Go client's burst of reads no longer fails after 30 s in its own queue.
+- Beside a hung mirror, a read that begins just before its round is due no longer takes 5 s and ends in "not yet", in either client.
+- The Go client keeps reading behind an HTTP/2 proxy such as nginx, and obeys a port in `NO_PROXY`.
+- On leases, it no longer hangs with a single mirror, and mends a gap at once where long datagrams are dropped.
+- Only a draw's own round waits for a majority of mirrors, and not the rest of its block.
+- `ticket batch`, `ticket run` and `draw commit` save and register even if the reader of their output leaves, as `head` does. `ticket batch` also registers while a slow reader holds its output up.
+- `audit`, `get` and the Go client no longer call a chain invalid because one mirror behind a balancer has missed a handover, and both clients ask that address again. `watch` no longer warns of a 404 at a sound export.
+- Both clients read and watch an export however its web server refuses a missing file, and the Go client is no longer slow if that closes each connection. `verify` no longer calls an export invalid for being stored in gzip.
+
+### Its page
+
+- The page runs [lottos and series](../docs/guides/browser.md#a-lotto), and any site can [embed its live view](../web/README.md#embedding-the-live-view).
+- A verdict covers every file that the page was given. Use **Remove** to take one out.
+- A closing time that has passed is refused. A draw registered after its closing time is amber until you confirm that you had its ID in time.
+
+## From `023d439` to `a16f3d4`
+
+If you run `023d439`, take these steps before those of [the page on upgrading](../docs/UPGRADING.md). Stop all members at an agreed minute, and upgrade them. Then upgrade each mirror after its upstreams, and the clients last. The data is kept.
+To go back, a member must delete its signing record. After `keygen` or `renew`, it cannot go back.
+
+### Servers
+
+- Before upgrading, give retired mirrors `--last-round` and `--last-sealed`. `resume` needs both too.
+- Write `keep-shares` in days, hours or seconds, and set each member's `restore-from`.
+- Mend or remove broken links in the keys folder. Never delete a store's `.spare` files.
+- **Check that your backup holds a `secret.key`.** Copy the guide's new lines for backups, renewals and leaving.
+- Add `--ignore-past` to `status --min-margin` in your scripts for upgrades.
+- Audit again any folder that somebody gave you. Refill one whose sources you distrust.
+- Install `deploy/nginx.conf` as nginx's main file, with `libnginx-mod-stream`, and delete the old cache. `deploy/nftables.conf` is gone.
+- Name a mirror's proxy in `proxy`. It must put the reader's address last in `X-Forwarded-For`, and pass on `Tallyglass-News-Age`.
+- Shorten any chain of certificates that needs over four issuers.
+- Add mirrors if over 13,300 clients list one.
+
+### Programs and scripts
+
+- An overdue round gets status 503, which is `ErrOverdue` in Go and `overdue` in TypeScript.
+- Commands refuse a flag with an empty value. On a terminal, `draw commit` waits for `yes`.
+- A hidden list never calls a name absent. Go gives `draw.ErrNotFound`, and `draw check --name` exits with 2.
+- `get` exits with 2 if one mirror forges while another says "not yet". `status` exits with 1 at a mirror that reaches no member, as does `draw verify` with an unbound list.
+- In Go, call `Committees` before `draw.Soonest`. With no list, return nil from `draw.Verify`'s `entrants`.
+- In Node, the client uses `undici` unless you pass `fetch`.
+- Your own verifier must [check](../docs/SPEC.md) that a seal's headers are of consecutive epochs, and accept a lineage without `total`.
 
 ## After commit `a16f3d4`
 

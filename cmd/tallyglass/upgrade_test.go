@@ -14,8 +14,8 @@ import (
 )
 
 // The old release starts with neither of these, so a member that restarted before the stop would stay down.
-func TestTheChangelogKeepsWhatTheOldReleaseRefusesForTheStop(t *testing.T) {
-	before, after, _ := strings.Cut(string(chaintest.Must(os.ReadFile("../../CHANGELOG.md"))), "one last agreed stop")
+func TestTheUpgradeKeepsWhatTheOldReleaseRefusesForTheStop(t *testing.T) {
+	before, after, _ := strings.Cut(string(chaintest.Must(os.ReadFile("../../docs/UPGRADING.md"))), "one last agreed stop")
 	for _, step := range []string{"set `address`", "`tallyglass setup member`"} {
 		if strings.Contains(before, step) || !strings.Contains(after, step) {
 			t.Errorf("%s must come in the agreed stop", step)
@@ -23,7 +23,7 @@ func TestTheChangelogKeepsWhatTheOldReleaseRefusesForTheStop(t *testing.T) {
 	}
 }
 
-// It builds the earlier releases from the repository's history, and kills every member at each of the changelog's steps.
+// It builds the earlier releases from the repository's history, and kills every member at each step of docs/UPGRADING.md.
 func TestMembersUpgradeFromEachReleaseAndGoBack(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it builds two releases")

@@ -14,7 +14,7 @@ func versionCommand() *cobra.Command {
 		Use:   "version",
 		Short: "Print this release, and the formats that it understands",
 		Long: "Releases with the same wire version can run side by side, if they speak the protocol in force. " +
-			"Those with the same disk format can replace each other, as far as the changelog's steps allow.",
+			"Those with the same disk format can replace each other, as far as docs/UPGRADING.md allows.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
