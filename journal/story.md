@@ -73,7 +73,7 @@ The price is that operators must name any member that they mean to leave behind.
 ## After the release: the bad days
 
 ### 11. Ask those who remember
-The release outlasted 39 colluders, but a reboot could stop it. Its guard against old disks trusted mirrors, and a mirror knows only what members have told it. Seven fixes each met another echo, and the last two caused halts.
+The release outlasted 39 colluders, but a reboot could stop it. Its guard against old disks trusted mirrors, and a mirror knows only what members have told it. Seven bugs let such an echo pass for memory, and their fixes caused halts.
 Now [peers that stayed up](leave-to-vote.md) give a restarted member leave to vote, and after a restart of all [it asks the mirrors that had followed it](guests.md).
 A first trial of 12 lines looked sound, until a model with two heights found three forks in it. The tempting rule, to go by the clock, forks too.
 
@@ -84,19 +84,19 @@ Syncs of 0.5 s stopped agreement, while `status` called every member well. We ex
 ### 13. Send the shares before they are due
 Across five regions, four fifths of the lag was the wait for the 81st nearest share. Datagrams gained little, since the lag is distance and not loss.
 So members now send [masked shares 200 ms early](head-start.md), and the nearest 42 lift the mask. That took [the median from 118 ms to 72](opening-at-the-speed-of-light.md).
-It costs secrecy: three fast clocks now leak a value by up to 200 ms, where it took 22. The p99 still misses its target, mostly where a mirror's machine had no core to give.
+It costs secrecy: three fast clocks now leak a value by up to 200 ms, where it took 22. The median missed its target by 2 ms, and the p99 by far more, mostly where a mirror's machine had no core to give.
 
 ### 14. Give up handshakes that nobody needs
-After a crash of all mirrors, 40,000 clients each dialled eight of them, and the handshakes starved each other. A client now [takes its other hellos back](back-after-a-crash.md) once it has one round, which more than halved the return.
+After a crash of all mirrors, 40,000 clients each dialled eight of them, and the handshakes starved each other. A client now [takes its other hellos back](back-after-a-crash.md) once it has one round, which did most to halve the return.
 On full cores, a mirror sends [first copies first](first-copies-first.md). Making a read cheaper failed, and the targets for reads and for the return are still missed.
 
 ### 15. Park a million streams, and keep the leases
-A browser cannot take datagrams, and a million sockets are too dear for one kernel. So a stream became [endless](endless-streams.md), and a small [keeper](keeper.md) writes its TLS records straight to the network card.
+A browser cannot take datagrams, and a million sockets are too dear for one kernel. So a stream became [endless](endless-streams.md), and a small [keeper](keeper.md) writes its TLS records straight to the network device, so far only a virtual one.
 [One machine held a million](a-million-streams.md) with every byte right, but missed its lag. We had guessed that a return after a host's death costs what an arrival does, and it costs far more.
 We had also hoped to delete the leases, and [the figures said no](leases-or-streams.md).
 
 ### 16. Let fast arithmetic guess, and a second library confirm
-An audit of five years would have taken 11 days. A first attempt made it three times as fast by sharing the members' arithmetic, which is just what an audit must not trust, and was thrown away.
+An audit of five years would have taken 11 days on one core (calculated). A first attempt made it three times as fast by sharing the members' arithmetic, which is just what an audit must not trust, and was thrown away.
 Now [our code only guesses, and another library confirms each batch](checking-history.md). Weights of 80 bits would have met one more target, but checked less than the release did, so we went back to 128 and missed it.
 
 ### 17. Postmark a ticket, and agree on nothing
