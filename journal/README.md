@@ -12,6 +12,7 @@ Many entries below are marked with their version. The older ones may use [names 
 ## Before the first line
 - [The job, and the one number](job-and-target.md)
 - [Which sharing scheme](sharing-scheme.md)
+- [The reduction behind a round's secrecy](secrecy-reduction.md): the algebra for the page on secrecy
 - [Attacking the design before building it](attacking-the-design.md)
 
 ## Agreement
@@ -26,6 +27,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [How a member that has lost its record votes again](lost-records.md) (version 2)
 - [Peers give a restarted member leave to vote](leave-to-vote.md): the guard against old disks
 - [Guests give leave after a restart of all](guests.md): the mirrors' half of that guard, and the IDs of stores
+- [One value, function by function](one-value-function-by-function.md): the long form of the architecture page
 - [Why the members' rules hold](why-the-rules-hold.md): the arguments for the protocol page
 - [How a member goes from one committee to the next](handovers.md) (version 2)
 - [A handover that no resume can undo](final-handovers.md): notices, safe resumes, and giving a block up

@@ -97,3 +97,36 @@ A handover of 39 renewals takes 32 KiB. Of the disk, only the colluders' blocks 
 
 Outside the table, the single answers to connections that find no place took 0.2 cores more under 3,000 connections a second.
 [One run](results/siege.md) shows a member under all these attacks at once, and [another](results/storms.md#one-stranger-against-one-mirror) what each flood costs a mirror.
+
+## The rule that meets each attack
+The figures are for 120 members and a link of 100 Mbit/s.
+
+| if they | then |
+| --- | --- |
+| ask small questions that have large answers | All large messages share three quarters of the link, and the member's own block goes ahead of such answers. If the asker's queue is full, its question is dropped before any disk is read. |
+| stop reading what they are sent | Only their own queues fill. |
+| send data, or claim to hold blocks so that they are asked for some | After a short burst, each of a seat's two lanes is read at 52 KB a second. Only an answer that was wanted and proves true is paid back. |
+| begin large messages, and never finish them | A seat may have 1 MB unfinished. If its links hold more, those with the older keys are closed. In a larger committee a seat has less room of its own, and the common room goes to the peers that were asked last. |
+| withhold, spoil or forge the pieces of a block that they should relay | Any 42 pieces under one Merkle root rebuild it. Honest members relay 81, and colluders cannot make up 42. |
+| make a block whose pieces do not agree | Members rebuild different bytes, as if they had been sent different blocks. Each relays one piece for that maker, in its wave, and checks one block of it. |
+| renew their keys, to get more links | A seat's links earn equal parts of its one account. A thief of old keys can spend only its own part, and cannot keep newer keys from the room for large messages. |
+| send messages that are costly to check | The account has separate parts for shares, for agreement and for the rest, and whoever has cost the least is heard first. One that passes on a forged vote or proposal is not heard again in the voting on that height. |
+| send TLS records that carry no message, such as key updates | The first such record ends the connection. Tiny records are limited to about 50 a second. |
+| claim to have readers, or tell members without readers that shares are missing | At worst every member sends its share to every other, as it would if all had readers. |
+| hold back or forge the openings that [members without readers](../docs/ARCHITECTURE.md#members-without-readers) wait for | One honest opener of the five is enough. If there is none, those members get that round about a second late, and then open rounds for themselves. Members with readers are not delayed. |
+| connect again and again | Strangers get 250 handshakes a second, and networks that ask for few go first. Each seat has one a second of its own, at the address where it was last seen. Only Ed25519 signatures are ever checked. |
+
+## What lies outside the sum
+[The table](../docs/SECURITY.md#the-sum) gives each colluder ten links, which takes all the renewals of two terms within a quarter of an hour. No attack can reach every row at once.
+Of the disk, only the colluders' blocks and about 25 MB more are on that of the keys.
+These things lie outside it:
+
+- **Bursts.** The rates are averages. A seat that has been quiet may send three blocks at once, and ask for 1.5 s of work in each part of its account. Nine goroutines do that work, however many seats ask.
+- **Strangers' slips.** Signing them can take another 0.14 of a core (calculated), but not while a round is due.
+- **Fetching the past.** A member asks for up to 25 MB at once, holds up to half as much again, and checks it on half of its cores at low priority. It stops when its disk has only 256 MiB left.
+- **The readers' traffic.** An API that the operator has opened may send another 66 Mbit/s, so lower `max-rate` or `uplink-mbit`. One stranger can spend all of `max-rate`, and the past is then refused to everybody.
+- **What keeps mirrors going meanwhile.** Whatever the rate, each connection may ask for new rounds or a seal four times a second, or for two handovers once in 2 s. That can add 30 Mbit/s, or more if the handovers renewed many keys.
+  When every place is taken, a new connection still gets one such answer. One of over 512 bytes is charged to its network, at 4 KiB a second for each of 1,024 networks, which can add 34 Mbit/s (both calculated).
+  More networks than that can keep a mirror from the seals.
+- **Raw floods.** Packets take the link whatever the member does with them, so large floods are for the operator's network to absorb. After a restart of all, a flood of connections can also delay the links of members that dial from other addresses than they listen on.
+  [A firewall](../docs/OPERATING.md#firewall) that admits only the members stops both, and their addresses need not be public.

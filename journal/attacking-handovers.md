@@ -82,3 +82,18 @@ These were argued from the code, and have no new test unless one is named.
 - A motion that q operators sign can still ruin the timing, or remove enough honest members that the colluders are over a third. `sign` marks the first as unsafe, and nothing can tell the second.
 - CometBFT names a voter by 160 bits of a hash of its key, and panics if two have one name. Two colluders would need about 2^80 steps to find such keys.
 - Within one term, a higher level that was signed before a theft can still replace the keys that came after it. `submit` warns of that, and `renew --level` outranks it.
+
+## What stops each attack
+The operator key alone signs a renewal of its member's keys, and a motion needs 81 operator keys. A seat may renew four times in a term of 90 days, and each renewal names its seat.
+
+| if a cheat could | it would get | but |
+| --- | --- | --- |
+| change a seat with stolen node keys | the seat for good | Node keys can sign no change, so their thief is out at the next renewal. |
+| change a seat with a stolen operator key | that seat | It does get it, in public, and counts as a colluder. A motion takes the seat back. |
+| play an old renewal or motion again | stolen keys back in force | A renewal's version must rise, and it lasts one term. Motions are numbered and expire. No key is ever accepted twice. |
+| steal the keys of a renewal that is planned for the next term, and hand that in later | seats that their operators had already won back, all in one committee | A planned renewal is signed for the seat as it then is, so any renewal before its term ends it. |
+| claim a key that another member is about to use | a way to block that renewal | Every key proves possession, for one chain, name and version. |
+| have many seats take keys that do not work | a halt | The members whose node keys stay must be a quorum of the new committee. |
+| hand in a signed motion at a time when too few of the members that it keeps or adds are up | a halt that no block can mend | Members neither make nor vouch for a block with it until they reach enough. A newcomer counts only if it has just signed that member's challenge, with the key that the motion names. |
+| show a reader a committee of its own | any value | A reader accepts a committee only from a quorum of the one before, and never on an operator key. |
+| certify a later round with a retired committee's keys | any value | That takes 81 keys of *one* committee, and fails with every reader that knows of the handover. |

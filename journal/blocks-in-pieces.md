@@ -63,3 +63,23 @@ Simply dropping the spare pieces would not do. Colluders could relay to all but 
 ## What is left
 Answers to questions for history still wait in memory for each asker. With every other row of [the sum](../docs/SECURITY.md#the-sum) at its worst too, 99 colluders could make a member hold about 3 GiB (calculated).
 At 1,000 members those answers alone come to 2.8 GB. A common room for them needs a fair way to admit askers, which we have not built.
+
+## The tuning of rules 3 to 7
+[The protocol page](../docs/PROTOCOL.md#make) has the rules. None of this bears on safety.
+
+**Waves (rule 3).** Each member times the waves for itself, and leaves out the time that it spends checking blocks (`agree.passTime`). For its own wave it counts only time in which it is linked to a quorum (`agree.mayMake`).
+Once it has found a block valid, it puts the later waves off by one wave (`agree.waveStart`).
+
+**Pieces (rule 4).** A maker asks for dealings no faster than they fit its downlink (`agree.askNextBatch`).
+
+- The maker cuts the block into n Reed-Solomon *pieces*, each with its path to one Merkle root (`spread.Cut`). It sends each member its piece, or under
+  [protocol 1](../docs/PROTOCOL.md#changing-the-protocol) the whole block, and repeats that once a wave until the member answers (`agree.sendBlock`).
+- A member relays one piece for each maker to all: the earliest place first, and none before its place's wave (`agree.relayPieces`).
+- Any q − f pieces with one root rebuild the block (`spread.Pile.Add`). The bytes count as sent by the maker, whether or not its pieces agree.
+- A member that lacks the block half a wave after relaying, or may not relay, asks the maker for the whole (`agree.askMakers`).
+- During a spreading (rule 6) of 30 hops or more, a member that has the block before its piece sends that only to those who ask.
+  Whoever lacks the block ten hops before the end asks all (`agree.exchangeSpares`).
+
+**Tokens (rule 6),** which `agree.drawToken` draws. Unless the height is late, the first maker *spreads* its sending over the first seconds [18 s], and a member notes the height only after those.
+
+**Rolls (rule 7).** The wait between rolls doubles up to a wave, and a member signs only a few a wave for each maker (`agree.admitRoll`).

@@ -61,3 +61,10 @@ shares with an error of 2^-32 (`pvss.Committee.CheckToVouch`). A member that is 
 q vouches. At least q − f of those are from honest members, each with randomness of its own. There are fewer than 2^q ways to choose them, and
 q is under 2(q − f), so an invalid block gets a voucher with a chance below 2^(−30(q − f)). That is 2^-1260 at 120 members. Where q − f is under 8,
 members keep to 2^-80. Even 80 colluders would have to fool one honest member, who checks one block from each maker at each height.
+
+## The errors of all the batches
+Members check many points or sharings in one batch, with secret randomness of their own. A batch with a bad item passes with probability 2^-80.
+For the Go reader, an audit and a refill that is 2^-128 for each sum, including its test of the group.
+The check of a block's encrypted shares before vouching may err with 2^-32 where q − f is 8 or more (`pvss.Committee.CheckToVouch`), since a voucher needs that many honest members to be fooled.
+At 120 members an invalid block thus gets one with [a chance below 2^-1260](cheaper-checks.md#why-a-larger-error-is-safe-in-vouching).
+Members check dealers' signatures and proofs one by one, with no error at all. An audit batches the proofs, and [its verdict rests on gnark-crypto alone](checking-history.md#independence).

@@ -118,3 +118,20 @@ And no proposer waits for its polka to arrive. Only a member whose lock forbids 
 - The simulation and the fault scenarios of CI have too few members for sorters or pieces, but for the stage `large`. To run them with those, make `scaleOf` return `scale{group: 3, pauses: true, largestWhole: 1}`.
   We did that for nine fault scenarios, which passed, and for 140 schedules, of which one failed. In seed 14 of `TestBrokenLinks`, a member that reached only one other had decided a height,
   missed a signature of its certificate, and then could not get the block confirmed in a hearing. The vote was over by then, and the code from before these changes halts in the same way in 1 of 600 such schedules.
+
+## Rules L1 to L4 in full
+These rules say only how and when messages travel, so safety does not depend on them.
+
+- **L1. Sorters.** From 64 members on, the members are in groups of up to 16, by number. A group's *sorter* is its first member in the order that is in reach, leaving out place 0.
+  A member hands the sorter its intents, answers to intents and votes for that group, as *letters* (`order.post.hand`). The sorter sends each receiver one *parcel* of all that have come.
+
+  A letter's tag is HMAC-SHA256 of `u64(height) ‖ u16(writer) ‖ u16(receiver) ‖ message`, cut to 16 bytes. The key is `Hash("letters", chain ‖ committee's hash ‖ 8abG)`,
+  where aG and bG are those two members' consensus keys (`order.tagger.tag`).
+
+  A member that has waited four hops for one step sends everything again itself, and uses no sorter for the rest of the height. Whoever hears from it that way does the same for it (`order.post.sendAgain`).
+- **L2. First tries.** Sorters serve only the first three turns, and only while no earlier proposer is in reach (`order.height.isFirstTry`). In those turns a member also stands still while a round is due,
+  if its height is on time (`order.height.pause`). A chain for draws uses neither L1 nor L2.
+- **L3. Bundles for a proposer.** Polkas and tickets are *bundles*, and are paced so that shares pass them. From 150 members on, a member sends a proposer its bundle at once with a chance of 16/n, within 1.5 hops with 128/n, and otherwise after three.
+  It sends none once the proposer has said that it has one (`order.height.owe`). Where sending a ticket to all takes over a hop, the wait for prevotes grows by the excess, up to a hop.
+- **L4. Bundles from a proposer.** A proposer that would need over two hops to send a bundle to all cuts it into a piece for each member, any q − f of which rebuild it (`order.height.showToAll`).
+  A member relays its own piece to all, once, and only for the proposer of its present or next turn (`order.height.receivePiece`).

@@ -93,3 +93,10 @@ Long-lived clients in Go and Node, of `e9cccf82` and of this design, each read a
 - A new Go client whose servers all refuse, or have names that hang, fails only when the resolver gives up. That is 10 s for each name server by default, and was 5 s in all.
 - `doctor` still gives each peer 5 s with its look-up, so behind a dead first name server it should report that they do not answer. That was read, and not run.
 - In Node, `dns.Resolver` may stand in for a name that the hosts file overrides, while other look-ups hold both threads. A later dial has the system's answer.
+
+## What an operator sees
+Members, mirrors and the clients in Go and Node look a name up for each new connection, and a connection stays with the address that it reached.
+
+- If the look-up fails or takes over 2 s, they use the name's last addresses, and while that lasts they wait only 0.3 s. So give an old address up only while DNS is well.
+  They forget those addresses at a restart, or when a name server says that the name is gone.
+- They try the next of up to 32 addresses beside one that has been silent for about 0.3 s. A machine that accepts connections and then hangs is not passed over, so give each mirror a name of its own.

@@ -47,3 +47,22 @@ We lean on internals, so the version is pinned, and tests on a fake clock run th
   both faults.
 - **Dropping the offered block when the signer refused.** After a restart in its own turn, a member never
   proposed again at that height. Seeded storms of restarts found it.
+
+## The tuning of rules 12 to 14
+[The protocol page](../docs/PROTOCOL.md#order) has the rules on which safety rests. Under rule 12 a record also leases the turn of every ballot but a precommit for a value (rule V5). Three more rules let a member finish a height from its record alone:
+
+- The record keeps the polka that the member last precommitted on, with its value (`order.feedQuorums`).
+- A member casts again the precommit of a turn that it has left (`order.repeatPrecommit`).
+- It precommits nothing if it has waited for q prevotes as long as two of the slowest turns take (`order.castMissedVote`). That wait is only
+  the usual prevote timeout once q members have sent either a prevote or a precommit (`order.prevotesAreLost`).
+
+13. These rules keep colluders from failing an honest proposer's turn:
+    - If five hops pass without a decision, a member sends its value to all that have sent no vote or intent (`order.showValue`).
+    - It sends its newest polka, with the value, to the next two proposers (`order.pushPolka`).
+    - It sends a turn's ticket to the next proposer, who sends it to all (`order.pushTicket`).
+    - It precommits nothing once more than f others have (`order.voter.vote`).
+    - A proposer sends all its newest polka. A member that rule 12 bars from prevoting for the proposal waits for that, until its wait for a proposal ends (`order.awaitsPolka`).
+14. After one second, a member tells a few random peers what it holds, and they send what it lacks, at most once a second each (`order.repair`).
+    While votes or witnesses keep arriving, it does so only every three seconds (`order.needsRepair`). A member that has decided votes no more. So if it is still at the height
+    five hops later, it sends the decision to 16 random peers, unless it and all its peers have cast the deciding precommit (`order.showDecision`).
+    A peer that passes on a forged vote or proposal is not heard again at that height (`order.checkQuorum`, `order.receiveProposal`).

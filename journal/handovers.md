@@ -67,3 +67,33 @@ The lag is unchanged, but the aim of no more CPU was missed by 0.7 ms a second. 
 In one more run, a build without them took 11.6 ms, against 12.1 with them and 11.7 before. Looking less often would win that back, and delay a renewal by as much.
 
 At 120 members, choosing 39 renewals costs a maker 220 ms, and checking them costs each member 83 ms. They add 33 KB to the block.
+
+## The tuning of rules H1 to H10
+[The protocol page](../docs/PROTOCOL.md#changing-members-and-keys) has the core of each. Every committee has its own n, f, q, member numbers and timing.
+
+- **H1. Handing in.** A member reads requests from its key folder. At each height it sends the valid ones to all its peers (`changes.Service.reviewOwn`). It also calls one random member a second with each,
+  until it is in force. Whoever is called with a valid request that is new to it passes it to all (`changes.Service.Answer`). A request that came on a link is never passed on.
+- **H2. Keeping.** A member keeps every motion, and for each seat the renewal with the highest version, while the next handover could carry them out (`changes.pool.add`).
+  Unless a notice is due (H3), a maker puts in the oldest motion that need not wait, and then as many renewals as fit, the oldest first (`agree.height.selectContents`).
+  - A motion that adds or removes somebody *waits* while the next committee would lack a quorum, counting its running newcomers and its members in reach. A member does not vouch for a block
+    that gives notice of it (`agree.WouldHalt`), though such a block is valid.
+  - The last f + 1 makers of a height never propose a motion that could have to wait. From wave 2 on, neither does a maker that has found one in a valid block of an earlier wave (`agree.motionsThatWait`).
+  - A member counts a newcomer as running for 14 s from a `Challenge` of its own that the newcomer has signed, with the link key that the motion names (`changes.Service.SeemsToRun`).
+    That `Presence` signs Hash("presence", chain ‖ key ‖ nonce ‖ name). The name is that of the member that the newcomer called, or empty if it was called itself.
+  - Either end may call, every few seconds. The member does if it has the address. The newcomer asks one member a second for a challenge, which it gets only if a motion waits for it, and then asks them all (`changes.Service.callAsNewcomer`).
+- **H3.** Members and mirrors store a notice in one write with its tip, and take no block without it (`store.Store.PutTipWithNotice`, `history.Checker.checkBlock`).
+- **H5. Cues.** A height's cue lies one lookahead of its own committee before it. After a longer lookahead comes in, the first few heights start at once.
+  After a shorter one, the first cue comes later by the difference, so the operators' commands take off two blocks at most.
+- **H6. Opening.** A round is opened by the committee that was dealt its shares. A member releases no share of a committee's rounds until it is past the last round of the committee before (`reveal.Service.step`).
+  It copies the rounds of a committee in which it has no seat (`reveal.Service.follow`). A certified block shows that its cue was opened (`schedule.Opened`), so a member skips a committee whose rounds all lie before that cue.
+- **H7. Links.** A link joins two link keys, and speaks only for the seats that hold those keys (`roster.Links`). So a member that has renewed has two links to each peer for a while,
+  and they share its one account (`mesh.Mesh.divideAccount`). New links are dialled at once. The end with the lower key tries first, and if both dial together, both keep that end's connection (`mesh.link.yields`). A handshake may take 30 s.
+
+  A committee's links are closed and refused 192 rounds after its last, or one block after the block that H10 asks for, whichever is later (`member.mayUnlink`).
+  But a member keeps or reopens those links while it holds the shares of a published round of that committee, and lacks its opening (`member.Services.seatsToLink`).
+  A leaver keeps them, and its keys, for 64 rounds more. A restart begins that count anew.
+- **H8. Learning.** Members tell each other the number of their newest committee, and ask for the handovers that they lack (`changes.Service.askClaimants`). A member calls for them if it has
+  no seat, or no more than f links, or if its blocks have run out (`member.Services.isolated`). Until it sees its seat, a newcomer does only that, and shows that it runs (H2).
+- **H9.** Keys that wait for their seat cannot poll, so if their record is lost too, the present keys poll for them. They get a blank record once q − 1 others have answered,
+  2f + 1 of them with a lower height (`order.rebuildLaterRecords`).
+- **H10.** A member erases a file only if that still holds the retired keys. A leaver that was down while its links were closed gets the rounds that it needs by calls (`member.Services.callForLastRounds`).

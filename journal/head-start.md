@@ -1,7 +1,7 @@
 # A head start for every share
 
 **Decision.** Members send masked shares 200 ms early, and any t = 2q − n [42] plain shares then open the round. The path of 81 shares runs beside that. It is on by default.
-[The protocol page](../docs/PROTOCOL.md#the-head-start) has the rules, and [the page on secrecy](../docs/SECRECY.md#8-the-head-start) the argument, which nobody outside the project has checked.
+[The protocol page](../docs/PROTOCOL.md#the-head-start) has the rules, and [the entry on secrecy](secrecy-reduction.md#the-head-start) the argument, which nobody outside the project has checked.
 
 ## The problem
 
@@ -166,3 +166,30 @@ Related keys need only four members. Seats 1 to 3 get the parts {1, 3}, {2} and 
 - With f members down, the head start needs every other one. A member that has just started takes some seconds to join in, and over 40 s in `bad-parts` at 120 members.
 - Each colluder can deny the gain for a second or two, twice in a committee, and for one round in 2,000. Their lies together can take up to 2% of rounds back to the old lag, which is enough to move a p99.
 - In the raw form of blocks, an active member mixes every member's shares once an epoch, so the epoch's first round may miss its head start.
+
+## The tuning of rules E1 to E9
+[The protocol page](../docs/PROTOCOL.md#the-head-start) has the rules. Rule 17 runs beside them, unchanged.
+
+- **E1.** A member derives its part from its seed and the committee. It does so once it is on time, for the committee that is opening rounds and for the next.
+- **E3.** A member asks each new link, and whoever shows news, for one entry that it lacks. It asks for 128 KiB at most in a step, sends as much, and takes up to four steps a second, away from the due times (`parts.gossip.step`).
+  Once two steps have brought no news, it sums the parts and tells all what it holds.
+- **E7. Checking.** From the middle of the head start on, an active member that has q early shares under its own ID checks them in one batch, and interpolates the masked opening (`mask.Key.Check`).
+  That runs on a goroutine of its own. If it is not over an eighth of the head start before the due time, it stands still until the peak has passed (`reveal.Service.startCheck`). A liar is treated as one who sent a wrong share, for 2,000 rounds.
+- **E8. Opening.** Any t differences between early and plain shares give the mask, and so the opening, which is checked against V (`reveal.Machine.unmask`). If that fails, the wrong plain shares are found at once.
+  Early shares open nothing later than a second after the due time.
+- **E9. Openers.** In a round with early shares, the waits of rule 25 start at the qth plain share, or 200 ms after the opening at the latest (`reveal.Machine.quorumHeardAt`). Far members would otherwise seem silent.
+
+All these messages travel on the fast lane, for which each seat pays by itself. A release without them ignores them, and so does a member with `no-head-start`. Either counts as absent in E3.
+
+| colluders can | which costs |
+| --- | --- |
+| send a wrong early or plain share, once in 2,000 rounds each | a search for the liar, and at most that round's head start |
+| change the key twice each in a committee, by a late part and a conviction | the head start of the rounds until all have summed again, which takes a second or two |
+| stay silent | the wait for the nearest t honest members |
+| stay silent while one honest member is down, or takes no part | the head start |
+| stay silent, and send false accusations and news while one honest member restarts | the head start until that member has the key, which has taken [over 40 s](head-start.md#the-colluders-at-full-size) |
+
+## What `no-head-start` does for one operator
+Members send masked shares [200 ms early](../docs/PROTOCOL.md#the-head-start), so that readers wait for the 42nd nearest member and not the 81st. The price is that three fast clocks let 39 colluders learn a value up to 200 ms early. At 3f + 1 members, such as 4 or 7, one fast clock lets f do so.
+`no-head-start = true` keeps your member from sending or using them. That saves its CPU, but **stops the leak only once 40 honest members have set it,** and then for all. Until then your plain share helps to lift the others' masks,
+so your clock matters as much as before. While 81 others take part, you cost them nothing.

@@ -85,3 +85,11 @@ The later fall is probably the crowd's, which read every round while it dialled.
 
 A real card, Firefox against this code, a resume with real parked streams, Windows, Apple's systems, and the unit under a running systemd. The keeper did start with only its three capabilities, with XDP and with tc.
 Without `CAP_PERFMON` the kernel hardens its program against speculation, and the laboratory runs it as root, so acknowledgements may cost more than it shows. Nothing has been timed beside Nchan.
+
+## The commands of the measurement
+`tallylab parked` runs a mirror and its keeper on eight cores, and real TLS clients on the others. It needs root.
+
+    tallylab parked --streams 1000000 --churn 3300 --uplink-mbit 2500 --loss 1 --faults restart,crash,outage
+    tallylab parked --streams 1000000 --churn 3300 --real 2000
+
+The first checks every byte. The second gives lag, with a kernel program in place of all but 2,000 clients.

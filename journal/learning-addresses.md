@@ -52,3 +52,11 @@ Once, with 13 members as processes on two cores: all knew a newcomer's address w
 - A colluder can prove a host name and then point it at a stranger, as it can with a name in `peers.json`.
 - With fewer than f + 1 others in reach at known addresses, nothing is learned. At four members, one that is down thus holds up a move until it is back.
 - The simulation and the fault scenarios run without the records, so they still test stale lists. Nothing was played at 120 members.
+
+## Rule H14 in full
+- **H14. Addresses.** A member signs Hash("address", chain ‖ link key ‖ nonce ‖ serial ‖ name ‖ 0x00 ‖ address) with its link key, and a nonce of zeros, and sends that over each new link. Of one key's addresses, the one with the highest serial counts.
+  - Another member calls that address, and has the owner sign a fresh nonce for it. Each key gets 8 such calls, and then one in 5 minutes.
+  - It *adopts* the address into its list of peers once a later hearing has shown the key in office, by the count for erasing (`member.Services.inOffice`). A return to the listed address needs no hearing.
+  - A changed line of the list overrules an adopted address. If the seat has never answered at that line, and for 30 s answers at the overruled address, that is adopted again (`addresses.Service.tryEdits`).
+  - Only adopted addresses are passed on, to peers that ask because they lack that link. One lapses, by such a hearing, 20 minutes after its key has retired.
+  - A thief of f keys can move f seats. So a hearing counts only those adopted addresses that the keys of one committee have signed for, and leaves f of them out (`addresses.Book.Weigh`).

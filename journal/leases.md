@@ -57,3 +57,21 @@ With a million clients a copy costs 3.3 µs, with all else that the mirrors do, 
 - `runtime.Gosched` between batches looked free. With a core to spare it wakes a thread each time.
 - Steering the receivers' work to other cores, as a real network would, was to show the sender's cost alone. On virtual cores the interrupts cost more than the work: a socket's copy rose from 14 to 17 µs.
 - A repeat in a halt was at first a sweep like any other, so a round that came just after it began waited behind it. A new round now ends a repeat at once.
+
+## The rule that meets each stranger
+A mirror that gives [datagram leases](../docs/SPEC.md#14-datagram-leases) has a UDP port too, where a sender's address can be forged. There each address counts in three networks:
+its /16, /24 and /32, or for IPv6 its /32, /48 and /64.
+
+| a stranger who | meets this rule |
+| --- | --- |
+| asks in a victim's name | Without a cookie, 128 bytes earn one answer of 126, which is no valid ask, and nothing is stored. Ports under 1024 and groups of machines get no answer. |
+| takes leases at a borrowed address, and gives that back | One address or /64 holds 4,096 leases at most, or 1.5 Mbit/s. Its cookies, which also allow fetches, end within two minutes, and its leases 46 s later. |
+| fetches openings or seals | They come from memory. Each second the three networks get 4,096, 1,024 and 256 datagrams, and one more for every two of their leases, up to 354, 88 and 22 Mbit/s in all. That is up to 37 times the bytes of the asks. |
+| holds many leases, all of rank 0 | Within a rank, leases from less crowded networks go first. Later ranks still wait for them, for under a second at the default limit. |
+| takes every lease | A newcomer replaces one from a more crowded network, or else of a later rank. |
+| asks in the name of absent machines on the mirror's own subnet | The kernel holds those answers for seconds, so answers without a cookie have their own socket. Newcomers may get none, but copies and renewals go on. |
+| floods the port | Asks have half of the cores at most, and copies go on. |
+
+Answers to forged asks have no budget, since a forger could spend a victim's. So a mirror can hide the source of a flood, though it adds nothing to it.
+Machines on the mirror's own subnet that hold some hundred leases, and then leave, can stall all copies until they end.
+A flood that fills the cores for asks makes renewals fail, and clients then go back to streams. So leases add no promise: size HTTP for all the clients that must stay on time under attack.

@@ -114,3 +114,28 @@ Its mirror never answers, so it tests neither G2 nor what the wait prevents, and
 
 ## What is left
 The mirrors' half came later, as [guests](guests.md).
+
+## The reasons for rule G1
+- **G1. From peers.** It suffices that f + 1 [40] others *speak* for the height, unless a later block has been proved. A seal takes q notes of the next height, so one of them would know of it.
+  But that one may lie, or have a false leave. So the mirrors have 20 s to prove such a block, from when q − 1 have answered. The member skips that wait if q speak, since those could decide the height without it.
+  An answer speaks if neither its note nor its leave is of a later height, since an old record may lack notes up to its leave. One that tells of no leave, as from a member with no mirror or of an earlier release, must be proved (`order.answer.speaksFor`).
+  Another committee seals a handover's block, so at that height the answers must speak for the one before.
+
+If no mirror shows a block in those 20 s, one colluder or one false leave beside f members that were cut off gives a false leave. So the guard is no part of the bound.
+
+## What the guard and the records cannot do
+- **[The guard against old disks](../docs/PROTOCOL.md#leave-to-vote) stops only accidents.** A restored member stays out of a sealed height if one of its mirrors proves a later block within 20 s of its hearing its peers, unless 81 others would vote there anyway.
+  After that, it can be misled if each of its [guests](../docs/OPERATING.md#backups) lies, stopped following before that block, or went back to a snapshot of its whole disk. A member with no list of guests can also be misled by emptied mirrors, if it knows no seal or their clocks were slow.
+  It can also be misled by 40 members that collude, were cut off before that block, or were misled themselves, in any mix.
+  So beside 39 that were cut off, one liar or one operator's stale mirror frees all whose mirrors are down.
+- **After a restart of all, a dead, emptied or hostile guest holds up the members that list it,** until 40 others vote or its operators give it up. No rule can avoid that, since that guest may be the only one to have served the blocks that a restore took away.
+- **One member's keys must not run on two machines,** and a machine's memory must not be restored from a snapshot. Such a member counts as a colluder.
+- **Resuming is a risk that operators choose.** If more than 39 members lose their signing records during one vote, agreement stops until operators let some of them vote again.
+  No program can check [whether that is safe](../docs/RUNBOOK.md#when-a-resume-is-safe), and three unsafe resumes are enough for a fork. So `resume` refuses that many, unless it is given `--risk-fork`.
+- **With 39 members down, one more that loses its signing record [can stop agreement](../docs/PROTOCOL.md#what-still-stops-agreement-with-f-down).**
+  In a committee of 4, 7 or 10 with f down, any lost record stops it.
+- **If the honest quorum needs a slow disk, each colluder that proposes can waste two of its writes.** With syncs of 2 s, [about 20 in a row](bugs/SD1-colluders-beside-a-slow-disk.md) would use up the sealed rounds.
+- **Colluders can [slow a member that is replacing a lost record](../docs/RUNBOOK.md#members-stay-without-records-while-blocks-are-agreed).**
+  It then returns with the first block that holds its dealing, or that an honest maker makes with time to spare.
+- **A block must survive on some disk.** If 42 honest members lose it during the vote, the beacon halts until
+  [the operators act](../docs/RUNBOOK.md#the-block-that-was-being-voted-on-is-lost).

@@ -30,7 +30,7 @@ about 38 such places in all (calculated). The lookahead allows for 39 at one hei
 
 ## What the choice among blocks costs the argument for secrecy
 
-Colluders may make many blocks, choose their dealers, and help one of them to win. [The reduction](../docs/SECRECY.md#5-the-reduction) covers that, at the price of
+Colluders may make many blocks, choose their dealers, and help one of them to win. [The reduction](secrecy-reduction.md#the-reduction) covers that, at the price of
 the one-more assumption. The weight of a dealing is settled only after the attacker has seen it, so we do not see how to hide a single co-CDH challenge in just one round.
 
 The reduction also covers all the rounds of a set, but with a sharp edge. With 52 colluders in a set, only 29 columns are honest, and the last round follows

@@ -149,3 +149,6 @@ when vouching has no roll, among honest members A, B and C and one colluder:
 - A member that loses its record while a height is under way may have to wait for the next. If more than f do, the height stops until operators resume some.
 - If 42 honest members lose their disks within one height, a voucher may survive whose block nobody holds. After `resume`, a colluder could have
   that block decided, and it could never be certified. That is beyond f faults, and was found on paper: the model has no blocks.
+
+## Several decisions after giving up
+Under [rule R1](../docs/PROTOCOL.md#resumes), a height that members have given up can have several decisions. The member keeps passing its own on, and moves to any whose name is less, so that all come to sign one block (`order.height.yieldsTo`).

@@ -48,3 +48,11 @@ An empty block has a record too, which is the 2.2 GB. Without one, the store cou
 A pool refuses a claim whose window is more than two blocks off. So I expected that after a long halt, the backlog would run through the whole window before
 its organiser tried again, and meant to give the pool a clock. But 4 members took 88 s for 256 blocks of a backlog (measured once, with the default settings).
 A client that is refused tries again every quarter of a block, which there is 5 s. So the pool has no clock.
+
+## Rule C2 in full
+The *spreading* is the first maker's [slow sending of its block](blocks-in-pieces.md#the-tuning-of-rules-3-to-7).
+
+- **C2. Choosing.** Once its dealer sets are mixed, the maker waits until every member that it is linked to has made an offer. It waits at most two hops from when it asked,
+  or half the time of rule 6's spreading if that is less (`agree.awaitsOffers`). It does so even if the height is late.
+  It then takes one claim from each seat in turn, by the height's order, until it has 128, or 127 beside a notice. It takes first the front of each offer, up to an equal share of the block,
+  then the claims of the organisers whom it lists, and then any. It stops hearing a seat at its first bad claim (`registry.Select`).

@@ -104,3 +104,24 @@ Without tests, about 1,450 lines went and 1,650 came, beside the machine's 320. 
 - Erasing goes by the largest committee that there ever was. After a shrink to a third of that, old keys wait for the operator's word.
 - The rules rest on handovers being final. One that a resume undid under an earlier release would be confirmed for an empty member by honest peers that name its signers, and would keep a mirror waiting.
 - A block of a retired committee no longer waits 5 s for a later one.
+
+## Rules H11 and H12 in full
+- **H11. Retired keys.** A server stores a retired committee's block only once it holds the next, which hashes it (`history.Checker.trustCertificate`). For the newest end of its history it holds a *hearing*.
+  That asks every source for its newest committee and for any headers that are needed, and waits until all have answered, or for 0.75 s (`hearing.Machine.Judge`).
+
+  Only a hearing that began after a seal, block or handover arrived counts for it, whatever the clock says.
+  Late answers count, so a hearing that lacks confirmations asks again only those who have answered in vain. Copies of a block of one epoch share the first one's hearing.
+  A hearing also covers the newest committee's older seals for one block's time. While any source has proved a handover that the server lacks, it takes no block.
+
+  A handover is proved only by its certificate together with the operators' signatures on its changes (`spec.Committee.CheckOrdered`). A known one must match the held one.
+  A source whose handovers do not fit on is read from the genesis, and then rests from such reads for as long as that one would take at 8 KB/s.
+- **H12. A member's confirmations.** A member calls everybody in its list of peers, and needs f + 1 machines to confirm, where f is that of the newest committee that it holds.
+  Names that lead to one address count once, and the member itself not at all.
+  - A peer confirms a block or handover by holding it or having certified it, or by naming its signers as the newest committee. If somebody has proved a rival, or the block is older than the newest handover's, only holding counts.
+  - A peer holds only the handovers that lead to the committee which it has named, whatever later calls to its address bring.
+  - If the member's blocks have run out, and the list has more unknown names than that committee has seats, those count as seats too.
+  - In a committee of four, five or seven, one machine fewer suffices from the member's first confirmed block until ten minutes after its blocks have run out.
+  - A link is *old* once a later hearing has shown its keys in office. An agreed block needs no hearing if more than f peers have signed it over old links (`member.Services.mayTakeAgreed`).
+  - A peer that the list lacks is asked over its link, and counts as a machine of the list. That link must be old, or the member's blocks must have run out less than ten minutes ago, if at all. The second kind makes no link old, and does not count for erasing keys.
+  - Two steps cannot be undone, so there f is that of the largest committee or of the list. The member erases keys only once f + 1 machines, whose names have a seat somewhere in its lineage, name a later committee (`member.Services.noteWitnesses`), and ends only if as many contradict its store.
+    A committee that so many have named is *witnessed*. For erasing, the member may then also count as if that one had founded the chain, leaving out the names that had lost their seats (`member.Services.beyondCollusion`).

@@ -69,3 +69,24 @@ and runs them for four operators, each with a server folder and an offline folde
   A client that finds the queue of `somaxconn` full loses a second. The 2.2 GB a year for claims hold up to 21 a block.
 - A mirror resets a connection that its proxy has closed, so that short streams [do not use up the proxy's ports](bugs/AE5-short-streams-slow-nginx.md).
   It notices a new certificate within 0.1 s, and its log warns in the last sixth of a certificate's life.
+
+## What `resume`, `keys` and `status` refuse
+**`resume`** refuses if the member has a sound record, waits at another height or has worked on a later one. It also refuses if a server, a handover or either of the readers' two numbers shows the height
+to be certified, or if enough members have resumed. It asks for a lineage because the two numbers may not show a handover. After `--give-up`, a member ignores the lost block's decision unless it gets the block.
+
+**`keys destroy`** refuses unless the backup that holds both the old keys and the new is among those named, and while any key that only they hold may still be needed.
+**`keys restore`** refuses another chain's backup, and without `--force` one that names no chain, unless a mirror shows that its keys have had a seat.
+
+**`status`** ends with 1 in the states `agreement overdue`, `agreement stopped`, `halted` and `keys replaced`. Once round 1 is due a margin below zero gives 1 too, and so does a mirror that reaches no member.
+A mirror times the blocks by itself, so a lying upstream cannot hide a stop. Not every wrong share is noticed. The column `KEY AGE` gives the age of everybody's keys.
+A member that refills shows as `behind`, perhaps `no record`, `fetching the past`, and at last `ok`. Shares that were dropped on purpose do not count as missing.
+`submit --force` skips the checks that rest on judgement or on other members' word. Members log `learned a member's address` after a move, and a mirror that has lost all its upstreams logs `no upstream gives this mirror new rounds`.
+A member that was `quiet`, had just started or stood still names nobody in the log line of a late round.
+
+## Small points of setting up
+- `genesis` prints the committee's allowance for restored members as `old disks`.
+- Only a member's key gets past the handshake on port 7400.
+- A mirror believes `X-Forwarded-For` only from its `proxy`, and serves a renewed certificate as soon as that and its key match.
+- A listed organiser's draws take its member's place in each block before any other, and no flood keeps its slips from postmarks.
+- A member replaces the word `any` in `keys/guests` once it votes.
+- `restore` ends with `still missing` and exit status 2 if no mirror had the records, or it was stopped. It ends with `no server gives chain` if the mirrors are down or serve another chain.

@@ -113,3 +113,9 @@ The simulation found nothing in the rules, and finds each of three planted flaws
 - Colluders see every slip, and can send it again to each sponsor that lists its organiser. So only 12 listed organisers are sure of room at one member.
 - A flood takes 48 connections from each mirror to its member, whose reserved port has 256. So five mirrors of one member can leave none for listed slips (c).
 - A relay lists nobody, and unlisted slips do not take turns by network.
+
+## Rules K4 and K5 in full
+- **K4. Quotas.** Signers allow each sponsor 16 slips a round and 1,024 keys. Of those, 4 and 768 may be of organisers whom its operator has not listed. A committee under 120 has the same totals (`postmark.Quotas`).
+  Listed slips go first, and all this work waits from 125 ms before a due time until 250 ms after it.
+- **K5. Mirrors and relays** ask up to five upstreams, the next after a refusal or 0.7 s. A listed slip goes first to their first upstream. Any other goes there first if that is pinned and second if not, but later after a silence.
+  The rest are drawn by lot, and each failure lowers an upstream's chance (`mirror.mirror.sponsorsFor`). A server tries one slip three times at most, and makes 480 tries a round for the unlisted (`slips.Desk`).

@@ -79,3 +79,23 @@ packets in place of 21 and 22, though in runs that lasted longer. So every messa
 | queued again | 3 of 4 | 0.8, 1.9, 2.8 and 5.9 s |
 
 The scenario is near the limit of such a machine in every build. We have not measured what the queue costs a healthy member.
+
+## Rules 22 to 29 in full
+Rule 17 says when a share may leave, and these rules say only who gets it. A member is *active* if it wants every share, and *quiet* otherwise.
+
+22. A member is active for two minutes after a reader has asked for its latest round, or for one that it lacks (`reveal.Machine.NoteReader`).
+    A mirror's request for history with `role=second` does not count.
+    It is also active while more than f of its peers are *far*, which is 15 ms or more there and back, and for 16 rounds after that (`reveal.Machine.NoteFarPeers`).
+    On turning active it asks all for their shares, and they answer at once with those that have already left (`reveal.Machine.receiveWantShares`).
+    On a new link, each side counts the other as active until it is told otherwise.
+23. Each round has a few *openers* [5]. They are the first in the order of rule 2, with `u64(round)` as its seed, leaving out members that are out of reach
+    (`reveal.Machine.order`). A share goes to the active members and to its round's openers (`reveal.Machine.recipients`).
+24. A member that has opened a round from shares sends the opening at once to the next eight active members in that order (`reveal.Machine.passOn`).
+25. An opener waits 200 ms, and then *announces* the opening to all, with a list of the members whose shares it got (`reveal.Machine.announce`).
+    If three active members have newly fallen silent, it tells the quiet members after 40 ms (`reveal.Machine.missedActive`).
+    Every opening is checked against V, and one who sends a wrong one is not heard for 2,000 rounds (`reveal.Machine.receiveOpened`).
+26. If any opener leaves a member off its list, the others ask that member for its shares of the next 16 rounds (`reveal.Machine.takeAnnouncement`).
+27. A member that has no announcement 750 ms after the due time is active for 16 rounds (`reveal.Machine.review`). If it lacks the round too, it sends its share to all
+    and asks for the round (`reveal.Machine.callOnEverybody`). An active member does that after 400 ms.
+28. A member whose share has left before its own clock said so stays active for 2,000 rounds (`reveal.Machine.release`).
+29. Once a round, a member repeats its wish to those who sent a share that it did not want, or none that it did (`reveal.Machine.correctSenders`).

@@ -58,3 +58,56 @@ The machine was busy with other work.
 | CPU to send a round to one stream | 13 to 19 µs | 15 to 23 µs |
 | CPU to open a stream, with a P-256 certificate | 0.1 ms | 0.4 ms |
 | memory for a stream, and 4 KB more in the kernel | 3 KB | 8.5 KB |
+
+## The rule that meets each stranger
+A *network* is an IPv4 /24 or an IPv6 /32.
+
+| a stranger who | meets this rule |
+| --- | --- |
+| sends TLS hellos | Networks, and addresses within them, take turns before anything is read or signed. An address's newest hello goes first, and one that has waited 2 to 3 s is dropped. At a full mirror, one that waits behind 64 networks is the first to lose its place. Only in a mirror's first 10 s do such hellos go before reads, which then wait 100 ms each. |
+| sends requests ahead of their answers, or replays the past in a stream | A connection gets one answer at each turn. Reads pause for a new round, for 150 ms at most. |
+| sends TLS key updates, or tiny records | A connection is closed if it sends over four records for each request, beyond the first twelve. |
+| sends many headers, or long ones | A request may have 32 KiB, with 128 headers and commas. At most 4 KiB of it are kept while it waits: a longer one loses the headers that no server reads, such as cookies. For TLS records, each 4 KiB counts as a request. |
+| holds thousands of streams | Within each [rank](../docs/ARCHITECTURE.md#glossary), each network's first 64 connections get a round before any network's next 64. |
+| downloads ranges or large documents, however slowly | Networks, and addresses within them, take turns to have each piece rendered. A document that several want is rendered at the first turn of any of them. |
+| asks for large documents on thousands of connections | Once other requests have waited for half a second, those are refused at once, beyond a network's first 64 connections. After a second they are refused to all. Rounds, streams and the newest seals and handovers are still served. |
+| takes every place | A newcomer replaces one of the stranger's connections, as described below. |
+| sends what is not read, or does not read | The kernel keeps up to 24 KiB for each connection, and 160 MiB more for all together. For 38,000 connections that is 1,051 MiB (calculated). |
+
+A full mirror makes room at the cost of the network that holds the most places. While that network holds over a quarter of them, the others keep their streams of every rank.
+Otherwise streams of rank 2 or later go first. If no network holds over 64 places, or more than the newcomer's own, the newcomer replaces a connection that has been idle, or held rank 1, for 3 s.
+So an office's clients keep their only streams. A newcomer whose network holds 64 takes that only from a network with at most four fewer. With under 16,384 places, read a 256th of them for 64. At most 512 more sockets are open than there are places.
+
+## The sums behind the guide's sizes
+[The guide](../docs/OPERATING.md#sizing) gives the sizes for 120 members. These are its reasons.
+
+| for a member | provide | why |
+| --- | --- | --- |
+| CPU | 2 cores | Checking a block must not delay a share. |
+| memory | 1 GiB | It usually needs a tenth of that. The rest is for [attacks](../docs/SECURITY.md#the-sum). |
+| network | 100 Mbit/s each way | Each block is a short burst. |
+| disk | 700 GB for five years, on an SSD that honours fsync and that you can enlarge | It stores 0.3 GB a day, and 0.56 to 0.63 TB in five years (calculated). |
+| a second disk, if you can | a few hundred megabytes, for the keys folder | That folder holds a spare copy of the coming rounds. |
+| open files | 8,192, which the systemd unit sets | A member needs fewer than 3,000, even under attack. |
+
+Nearly all of the disk holds encrypted shares. A member keeps them all, but a mirror may drop old ones. With `keep-shares = "90d"` it needs 22 GB for shares,
+and about 20 GB a year for the rest. That allows 2.2 GB a year for registered draws, which can take up to 15 GB (all calculated).
+
+**A mirror.** Handshakes and later ranks leave a quarter of the cores to reads, and at least one if there are two. It needs 2 GiB since strangers can fill its connections' buffers.
+With lists of eight, of which two may be down, a mirror needs four connections for every three clients that list it. So **at most 28,500 clients should list any one mirror.**
+A longer list is safer, and needs more mirrors. These sizes are calculated:
+
+| each of 40,000 clients lists | mirrors | a client outlasts |
+| --- | --- | --- |
+| 8 mirrors | 24 of 2 cores | any 7 of its 8 holding rounds back |
+| 40 mirrors of different operators | 120 of 2 cores, one for each operator | any 39 operators |
+
+When a mirror fails, its reads move to the others, but its streams do not. In health, each of those 24 uses about half a core.
+
+**Leases.**
+
+- Give a mirror one core, and another for each 100,000 leases, or each 300,000 with AF_XDP. So a million clients with lists of eight need 24 mirrors of 5 cores. The limit is 100,000 leases for each core, and `max-leases` changes it.
+- **The link.** Each 100,000 leases take 65 Mbit/s on average. A sending core fills 140 Mbit/s, or 400 with AF_XDP, and a slower link makes the later ranks late (all calculated).
+- **The start.** Each client begins with streams. A million cost 3,000 core-seconds of handshakes (calculated), so they must arrive over some minutes.
+
+**A member's link.** Blocks and history take at most three quarters of `uplink-mbit`, or 800 GB a day at the default of 100.

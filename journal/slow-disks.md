@@ -87,3 +87,17 @@ One that crashes in the midst of a vote, and is then started as the old release,
 
 **Two crashes under the race detector were [Go's own](bugs/Q7-race-detector-crashes.md).** Those runs lacked the `-cpu=1` that `lab/testjobs` gives every test on a fake clock. With it there was no crash and no race.
 `TestOnlyAFirstTryGoesThroughSorters` failed there, and in 2 of 120 runs without this change. It counted turns by one member's votes, and that member had heard the decision before it voted. It now counts everybody's.
+
+## The tuning of rules V1, V4 and V5
+[The protocol page](../docs/PROTOCOL.md#voting-at-a-height-that-is-under-way) has the rules.
+
+- **V1.** With the spreading of the value, the exchange of intents takes under ten hops (`schedule.Prelude`).
+- **V4. Carrying.** Each time that it repeats an intent, a member asks two of its witnesses to carry it to those that have not answered (`order.askCarriers`). A member runs one such *errand* a hop, the oldest first.
+  The witness of a carried intent checks its signature, and answers with a signed *testimony*, on `Hash("testimony", chain ‖ committee's hash ‖ u64(height) ‖ u16(owner))`. The carrier passes that on, and the owner checks it
+  (`order.receiveTestimony`). The schedule does not allow for this way, which adds seven hops or more to each intent.
+- **V5.** If a member's last two intents each took k times eight hops to be witnessed, it keeps k to 2k turns ahead from turn 1 on, with k at most 4 (`order.signer.lead`).
+  The wait of a precommit for a block takes up to three hops (`schedule.Witnessing`), or longer if the quorum needs a slow disk.
+  No other ballot waits for a write, since rule V6 makes up for those that a record lacks. A member saves its last one when it stops.
+  A member precommits nothing if a polka comes in the last three hops of its wait for prevotes, as far as the turn has no time left over from the wait for the proposal (`order.voter.follow`).
+
+With f down, the 2f + 1 answers that a member needs must come from the q − 1 others. One that restarts in the midst of its vote counts its own record's among them.

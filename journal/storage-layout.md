@@ -165,3 +165,50 @@ That is the only sync that a round waits for. Their own file is synced when the 
 
 The room for any other record depends only on its kind and on how many members its committee has. A block's claims seldom fill
 their room, and the sectors that they leave empty are never written.
+
+## What one bad byte does
+A store holds five kinds of *record*: seals, openings, commitments, encrypted shares and claims. A record's number says in which file
+it lies, and where (`store.layout.eraOf`). Its checksum also covers its chain, kind and number, so that a record in the wrong place counts as damaged too.
+
+1. **Somebody notices.** Every read from the disk checks the checksum (`store.table.get`), and every write checks the records
+   that share its sector. If nothing touches that record, the *scrub* finds it (`store.Store.scrub`). That is a slow background
+   pass over all the files, which takes about two days for five years of history.
+2. **The record becomes a *hole*.** `store.table.publish` takes it out of the set of records that are held, which raises [an alert](../docs/RUNBOOK.md#tallyglassstoredamaged).
+3. **Readers go elsewhere.** Unless the round is still in memory, the API answers 503, and the client asks another server.
+4. **The hole is filled** by the code that fills an empty store (`fetch.machine.observe`).
+5. **The repair is read back** (`store.table.readBack`). If that fails, it raises [another alert](../docs/RUNBOOK.md#tallyglassunreadablefile),
+   and is tried again after 5 s, and then after ten times as long each time.
+
+To watch this, run `tallyglass devnet --dir d` until it prints rounds. Then spoil a byte at member 0, whose address is the first `url` in `d/devnet.json`.
+
+    printf X | dd of=d/data/node-0/store/commitments/000000000000 conv=notrunc
+    curl -I $URL/v1/epochs/0/shares    # 503, unless the scrub came first; a second later, 200
+    grep damaged d/logs/node-0.log
+
+A bad byte in any other file does no more harm. Here `store/` is in the server's data folder, and `keys/` is a member's key folder.
+
+| file | what it holds | if it is damaged |
+| --- | --- | --- |
+| `store/KIND.index.0` and `.1` | which records are held | The other copy is used, or else the files' lengths until the scrub knows better. |
+| `store/tip.0` and `.1` | the tip and its notice | The other copy is used, or it is fetched again. |
+| `store/id-*`, which is empty | the ID of a mirror's store | The store gets a new one, which members list within a block. |
+| `store/lineage.0` and `.1` | the handovers | The same, but a member has two more copies beside its keys. |
+| `store/openings.redo` | the last write of openings, which share sectors that a power cut could ruin | Nothing is lost, unless the power also failed within a quarter of a second of that write. |
+| `keys/pending/blocks` | a second copy of the newest blocks, round and cues, in case all members lose their stores | Once a minute, it and the store each get the blocks that only the other has. |
+| `keys/pending/heights` | the blocks and votes of the height that is being decided | The file counts as absent, which costs time but never safety. |
+| `keys/signing.record` | the member's last vote | The record counts as lost, and the member makes a new one. |
+
+The exceptions are `secret.key`, `genesis.json`, `peers.json` and the settings, which the operator must restore from a copy. A failed *write* is also different.
+Nobody knows what is on the disk after one, so the process stops, and starting it again is the recovery.
+
+After a crash, a store may hold records of a block that [the operators then replace](../docs/PROTOCOL.md#resumes). So commitments, shares and claims are
+held to their headers at every read (`store.table.dropForeign`).
+
+### A file that cannot be read
+
+A file that gives an error may be sound, and newer than every other copy. So **such a file is never replaced or taken for absent** (`durable.Judge`).
+A command fails, and a server waits until it can read the file or its operator [gives it up](../docs/RUNBOOK.md#a-file-cannot-be-read). But a server does not wait for what it can do without:
+
+- **History** can be fetched, so an unreadable record is a hole. It is also read again every 5 s.
+- **One of two copies in a folder** stays where it is, and is written to a `.spare` beside it from then on (`store.stateFile.load`). So are indexes and redo files.
+- **The engine's log and `keys/genesis.verified`** only save time. They are renamed, and begun anew (`durable.ReadDispensable`).

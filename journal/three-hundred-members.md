@@ -133,3 +133,14 @@ Until then four attacked heights were certified in 24 to 27 s each, and the lag 
 - Colluders who vary their questions for a block can still make a member queue a copy for each. That is 2.7 GB at 1,000 members, and 90 MB at 300 (calculated).
 - Find why round 10 took up to 4.7 s at 1,000. Hosts used twice their usual CPU then, just after the first wrong shares.
 - Under attack, the longest gap at 300 misses the aim of 2.5 s. In health, the block's round misses the aim of 40 ms.
+
+## The sizes of larger committees
+A link of 100 Mbit/s serves 300 members, and is meant to serve 1,000. More members need longer blocks, and a longer *lookahead*, which is how far ahead a block is begun. These figures are calculated.
+
+| members | a block covers | the lookahead | a round takes on disk |
+| --- | --- | --- | --- |
+| 120 | 1 min | 6 min 22 s | 7 KB |
+| 300 | 2 min | 8 min 42 s | 15 KB |
+| 1,000 | 5 min 40 s | 26 min | 49 KB |
+
+Give each of 300 members 3 GiB. Do not grow much beyond 300, above which `genesis` and the review of a motion warn you. Colluders who flood one member can hold a block up for a minute among 500 members, and for over four among 700.

@@ -83,3 +83,18 @@ The old rounds were unchanged, and both releases' `audit` passed. A try on 3 cor
 
 At 6 and 7 members we also stopped in the midst of a vote, and with three handovers, four draws and a waiting renewal. Both chains went on whole, and an old `watch` missed no round.
 Some receipts that were made again had other bytes. Those that we compared differed only in a certificate of which servers may hold any.
+
+## Rules U1 to U5 in full
+- **U1. Announcing.** A member's heartbeats tell the protocols that its release speaks, the last switch that it knows of, and its *limit*, which is its newest protocol unless its operator has set a lower one. That counts only while the link lasts.
+  A member ignores kinds of message that it does not know, and whatever follows the last field that it knows (`wire.Parse`). The sender's account pays for those bytes.
+- **U2. Assenting.** A member *assents* to a newer protocol if that is within the limit of every member, but for those that its operator has named (`upgrade.Tracker.Assent`).
+  It waits in the same way for the newcomers of a motion that has been handed in.
+  It assents to an older one only by its own limit. It signs `Hash("assent", chain ‖ committee's hash ‖ u64(height) ‖ u8(protocol))` with its certificate key, under the tag `assent`, and sends that with its offer (rule C1).
+- **U3. Switching.** A maker that has q assents like its own appends a *switch* to its value: the protocol in one byte, and their sum (`agree.checkSwitch`). It never waits for them. If that value is decided, the protocol is in force from the next height,
+  in later committees too. A member saves the switch before it signs the block's headers (`agree.height.saveSwitch`). No header hashes it, so readers see nothing of it.
+- **U4. Learning.** A member that has missed or lost a switch takes it from f + 1 peers, once it holds that block. It gives one up if 2f + 1 peers that hold its block name another (`upgrade.Tracker.learn`).
+  If more than f of those have missed it, the member also assents to it again.
+- **U5. Founding.** A member that knows of no switch, and has heard a quorum, sends and assents to the newest protocol that it and all but f of those allow, up to 2 (`upgrade.Tracker.founding`).
+  If it started with blocks and no peer knows of a switch either, it only sends that protocol, since the release that began the chain could not finish a vote on a switch.
+
+So unless operators leave it out, an honest member is behind at a switch only if it went back during that very height, joined by a later motion, or was held back at the founding.

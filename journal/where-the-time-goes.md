@@ -150,3 +150,21 @@ The notes' CPU time was within 4 ms of the kernel's own count. `served` was with
 - A renamed member, a real step of the clock, a real flood, a late round at a relay and Grafana itself were not tried.
 
 Later ranks and leases have no notes yet. A sync's wait for a core cannot be told from its wait for the disk, nor a hop's from the network.
+
+## What the metrics of a round count
+Each server notes when each round reached each *phase*. A member's own share is `released`, and enough shares or the opening have `arrived`. The round is then `checked`, `stored`,
+and `served` to long polls and to streams of rank 0. The notes of the last 512 rounds are at `/debug/rounds?from=ROUND` on the metrics port. About 5 s after a round, they give these:
+
+| metric | what it counts |
+| --- | --- |
+| `tallyglass_round_lag_seconds` | A histogram of the time from the due time to each phase. Rounds that were due before the process started are left out. |
+| `tallyglass_late_rounds_total` | Rounds that were served over 750 ms late, by the phase that took longest. A backlog counts under the phase of its first round. |
+| `tallyglass_member_share_delay_seconds` | A histogram of when each member's share came, right or wrong, and even if the round had opened. Only a member with readers gets all shares, and counts them, from 5 s after its start. |
+| `tallyglass_member_shares_missed_total` | Shares that had not come by then. |
+
+`tallyglass_slips_total` counts slips by their outcome, and `tallyglass_postmark_seconds` times those that succeed. A member also has `tallyglass_slips_signed_total` and `tallyglass_wrong_slip_signers_total`, and logs who signed wrongly.
+
+`tallyglass_head_start` is 1 while a member sends early shares, and `tallyglass_rounds_unmasked_total` counts the rounds that it opened with them. Only a member with readers does so, and not if another passed it the opening first.
+The notes of such a round have `unmasked`, and `masks_ready_ms` says when its early shares had been checked.
+
+A late round also gets [a line in the log](../docs/RUNBOOK.md#tallyglasslaterounds). A backlog gets one for its first round, and then one a minute, as does any lateness after ten lines. `unlogged` counts the rounds between.
