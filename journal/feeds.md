@@ -75,3 +75,7 @@ At the million, one bad mirror adds 0.15 s to the longest lag, which is all that
 ## What is left
 
 A rank changes only with a stream's next request, so a dead first mirror costs 55 ms for up to a minute ([CK2](bugs/CK2-bad-mirror-keeps-its-rank.md)). The old roles changed within three rounds, at the price of short requests.
+
+## What a false copy costs
+
+A false copy costs a client one pairing. A mirror's stream and lease may each cause one in a period, on average.

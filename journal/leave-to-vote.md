@@ -125,7 +125,7 @@ If no mirror shows a block in those 20 s, one colluder or one false leave beside
 
 ## What the guard and the records cannot do
 - **[The guard against old disks](../docs/PROTOCOL.md#leave-to-vote) stops only accidents.** A restored member stays out of a sealed height if one of its mirrors proves a later block within 20 s of its hearing its peers, unless 81 others would vote there anyway.
-  After that, it can be misled if each of its [guests](../docs/OPERATING.md#backups) lies, stopped following before that block, or went back to a snapshot of its whole disk. A member with no list of guests can also be misled by emptied mirrors, if it knows no seal or their clocks were slow.
+  After that, it can be misled if each of its [guests](../docs/OPERATING.md#guarding-against-old-disks) lies, stopped following before that block, or went back to a snapshot of its whole disk. A member with no list of guests can also be misled by emptied mirrors, if it knows no seal or their clocks were slow.
   It can also be misled by 40 members that collude, were cut off before that block, or were misled themselves, in any mix.
   So beside 39 that were cut off, one liar or one operator's stale mirror frees all whose mirrors are down.
 - **After a restart of all, a dead, emptied or hostile guest holds up the members that list it,** until 40 others vote or its operators give it up. No rule can avoid that, since that guest may be the only one to have served the blocks that a restore took away.
