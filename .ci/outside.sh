@@ -7,14 +7,15 @@ top=$PWD scratch=$(mktemp -d)
 servers=()
 trap 'kill "${servers[@]}"; wait; chmod -R u+w "$scratch"; rm -r "$scratch"' EXIT
 
-export RELEASE=v0.0.1 REPOSITORY=file://$scratch/origin
+RELEASE=$(git show HEAD:internal/sys/version/VERSION)
+export RELEASE REPOSITORY=file://$scratch/origin
 git init -q "$scratch/origin"
 git archive HEAD | tar -x -C "$scratch/origin"
 cd "$scratch/origin"
-git add -f . && git -c user.name=test -c user.email=test@example.com commit -q -m release && git tag "$RELEASE"
-deploy/packages.sh "$RELEASE"
+git add -f . && git -c user.name=test -c user.email=test@example.com commit -q -m release
+deploy/packages.sh
 
-# A cache of its own keeps this made-up version from everybody else's builds. The usual one serves as its proxy.
+# A cache of its own keeps this version, which changes with each commit, from everybody else's builds. The usual one serves as its proxy.
 GOPROXY=file://$(go env GOMODCACHE)/cache/download,$(go env GOPROXY)
 GOFLAGS="$(go env GOFLAGS) -trimpath" # so that the second build can use the first one's work
 export GOMODCACHE=$scratch/modules GOPROXY GOFLAGS
@@ -25,11 +26,13 @@ for way in 1 2; do
 	awk -v way=$way '/^```/ { inside = $0 == "```sh" && ++seen == way; next } inside' "$top/client/README.md" |
 		GOBIN=$PWD/bin sh -eu
 	go build -C app
+	bin/tallyglass version | grep "^tallyglass ${RELEASE}[ +]"
 done
+go list -C app -m tallyglass.example/tallyglass | grep -F " $RELEASE"
 
 mkdir "$scratch/npm" && cd "$scratch/npm"
 npm init -y >/dev/null
-npm install --no-audit --no-fund --loglevel error "$scratch"/origin/dist/*.tgz
+npm install --no-audit --no-fund --loglevel error "$scratch/origin/dist/tallyglass-${RELEASE#v}.tgz"
 cp "$top/examples/die/die.mjs" .
 
 cd "$scratch"

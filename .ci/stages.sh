@@ -303,14 +303,19 @@ stage_deploy() {
 	promtool check config deploy/prometheus/prometheus.yml
 	promtool test rules deploy/prometheus/*_test.yml
 	go test -count 1 -run 'TestOperating|TestEveryDashboardQueryParses' ./cmd/tallyglass
-	local units unit complaints
-	units=$(mktemp -d)
-	for unit in deploy/systemd/*.service; do
-		sed "s|/usr/local/bin/|$PWD/bin/|" "$unit" >"$units/${unit##*/}" # the program must exist
-	done
-	complaints=$(systemd-analyze verify "$units"/* 2>&1) # it only warns of an unknown setting
-	rm -r "$units"
-	! grep tallyglass <<<"$complaints"
+	local arch
+	arch=$(dpkg --print-architecture)
+	in_memory
+	deploy/deb.sh "$arch"
+	deploy/image.sh "$arch"
+	lintian --allow-root --fail-on error,warning "dist/tallyglass-$(<internal/sys/version/VERSION)-linux-$arch.deb" &
+	local linting=$!
+	if unshare --mount true 2>/dev/null; then
+		.ci/installed.sh
+	else
+		echo "not installed or run: this user cannot make a mount namespace"
+	fi
+	wait "$linting"
 }
 
 # Each way to install, and the example in each language. The compilers' warnings count as errors.
@@ -319,16 +324,19 @@ stage_outside() {
 	.ci/outside.sh
 }
 
-# A release must not depend on its folder or on the compiler's cache.
+# A release must not depend on its folder, its time, its umask or the compiler's cache.
+# The first build leaves the usual cache ready for stage_deploy.
 stage_release() {
-	[ "$cores" -ge 8 ] || skip "two builds from nothing need 8 cores"
+	[ "$cores" -ge 8 ] || skip "two whole builds need 8 cores"
 	local scratch copy
 	in_memory
 	scratch=$(mktemp -d)
 	for copy in one another; do
 		mkdir "$scratch/$copy"
 		git archive HEAD | tar -x -C "$scratch/$copy"
-		GOCACHE="$scratch/$copy.cache" "$scratch/$copy/deploy/release.sh" check linux/amd64
+		env -C "$scratch/$copy" sh -c 'deploy/release.sh linux/amd64 && deploy/deb.sh && deploy/image.sh'
+		export GOCACHE=$scratch/cache
+		umask 077
 	done
 	diff -r "$scratch"/{one,another}/dist
 	rm -r "$scratch"

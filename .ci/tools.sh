@@ -76,7 +76,19 @@ tools_web() {
 	need pdfinfo poppler-utils
 }
 
+tools_release() {
+	need umoci umoci
+	need skopeo skopeo
+	need openssl openssl
+}
+
 tools_deploy() {
+	tools_release
+	need lintian lintian
+	need jq jq
+	need curl curl
+	need ip iproute2
+	need update-ca-certificates ca-certificates
 	need promtool prometheus
 	need systemd-analyze systemd
 }

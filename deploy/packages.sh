@@ -1,18 +1,13 @@
 #!/usr/bin/env bash
 # Packs the libraries into dist/: the committed Go module, as a folder that GOPROXY can name, and the npm package.
 #
-#   deploy/packages.sh VERSION
-set -euo pipefail
-cd "$(dirname "$0")/.."
+#   deploy/packages.sh [VERSION]
+# shellcheck source=deploy/common.sh
+. "$(dirname "$0")/common.sh"
 
-version=${1:?usage: deploy/packages.sh VERSION}
-[[ $version =~ ^v[01]\.[0-9]+\.[0-9]+(-[a-z0-9.]+)?$ ]] || { echo "a version is like v0.2.3" >&2; exit 2; }
-
-scratch=$(mktemp -d)
-trap 'rm -r "$scratch"' EXIT
 module=$(go list -m)
 versions=$scratch/tallyglass-go/$module/@v
-mkdir -p dist "$versions"
+mkdir -p "$versions"
 echo "$version" >"$versions/list"
 git log -1 --format="{\"Version\": \"$version\", \"Time\": \"%cI\"}" >"$versions/$version.info"
 git show HEAD:go.mod >"$versions/$version.mod"
@@ -23,5 +18,5 @@ git archive HEAD js | tar -x -C "$scratch"
 dist=$PWD/dist
 cd "$scratch/js"
 npm ci --ignore-scripts --no-audit --no-fund --loglevel error
-npm version --silent --no-git-tag-version --allow-same-version "$version"
+npm version --silent --no-git-tag-version "$version"
 npm pack --silent --pack-destination "$dist"

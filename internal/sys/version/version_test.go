@@ -2,11 +2,27 @@ package version
 
 import (
 	"os"
+	"regexp"
+	"runtime/debug"
 	"strings"
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
+
+// Go, npm, dpkg and a registry all take this form. The other members show a name of over 40 bytes as "?".
+func TestABuildIsNamedAfterTheRelease(t *testing.T) {
+	plain := nameOf(nil)
+	if !regexp.MustCompile(`^v[01](\.(0|[1-9]\d{0,5})){2}$`).MatchString(plain) {
+		t.Errorf("the release is %q", plain)
+	}
+	for modified, want := range map[string]string{"false": "+e9cccf8", "true": "+e9cccf8.dirty"} {
+		got := nameOf([]debug.BuildSetting{{Key: "vcs.revision", Value: "e9cccf82aa"}, {Key: "vcs.modified", Value: modified}})
+		if got != plain+want {
+			t.Errorf("got %q, want %q", got, plain+want)
+		}
+	}
+}
 
 func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	for _, format := range []int{Disk - 1, Disk + 1} {
