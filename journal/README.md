@@ -197,6 +197,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [A file that cannot be read is unknown](unreadable-files.md)
 - [Running it for years](running-it.md)
 - [Who may end a server](who-may-end-a-server.md)
+- [A version, a package and an image](packaging.md)
 - [When an answer is final for caches](final-for-caches.md)
 
 ## Reading it
