@@ -82,7 +82,7 @@ done
 
 setting() { sed -n "s/^$1=//p" "$root/usr/lib/systemd/system/tallyglass-mirror.service"; }
 as_root "echo \$\$ >pid; exec setpriv --reuid $(setting User) --regid $(setting User) --init-groups $(setting ExecStart)" 2>"$scratch/mirror.log" &
-as_root 'tallyglass health --wait 60s; tallyglass status'
+as_root 'tallyglass health --wait 60s; timeout 60 sh -c "until tallyglass status; do sleep 1; done"'
 kill "$(<"$root/trial/pid")"
 wait $!
 
@@ -92,7 +92,7 @@ kept() {
 }
 before=$(kept)
 grep keys/signing.record <<<"$before"
-as_root "dpkg-deb -R ./*.deb next; sed -i '/^Version/s/\$/.1/' next/DEBIAN/control; dpkg-deb -Z none -b next next.deb; dpkg -i next.deb"
+as_root "dpkg-deb -R ./*-$arch.deb next; sed -i '/^Version/s/\$/.1/' next/DEBIAN/control; dpkg-deb -Z none -b next next.deb; dpkg -i next.deb"
 if grep -E 'start|stop|kill|disable' "$root/trial/calls"; then false; fi
 as_root 'systemctl is-enabled tallyglass-member'
 for step in remove purge; do
