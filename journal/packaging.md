@@ -51,3 +51,7 @@ and upgrades, removes and purges it, with every kept file's inode and change tim
 After the guide's ceremony, a member and a mirror ran in their units beside three plain members. `health` passed, `doctor` warned only of the small disk, and `status` showed four members at v0.2.0, waiting for round 1.
 That trial then hung in `apt-get`, and a second one in `setup mirror`. The host's load was 20 to 118 on 8 cores. We suspect needrestart's restarting the trial itself in the first, and starving in the second, but showed neither.
 So no round was seen under systemd, and the keeper's unit did not run.
+
+A third trial had only a mirror, and ended. Its process outlived a new install and `needrestart -r a`. Without our file, the same command restarted it. A purge then stopped and disabled it, and left its settings and its folder.
+
+Builds in three folders gave the same hashes, one of them with an empty cache and another umask. All were on one machine, and for amd64. Nothing was built for arm64.
