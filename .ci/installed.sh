@@ -72,6 +72,7 @@ if grep tallyglass <<<"$complaints"; then false; fi
 member='setup member --for beacon,draws --name ann --address 127.0.0.1:7400 --operator operator.pub --risk-old-disks'
 mirror="setup mirror --chain $CHAIN --pin $MEMBER --upstream $UPSTREAMS --http 127.0.0.1:8090 --metrics 127.0.0.1:8091"
 as_root "tallyglass keygen operator operator.key; tallyglass $member --backup keys.tar; tallyglass $mirror" 2>"$scratch/setup.log"
+if grep 'unit runs\|not this release' "$scratch/setup.log"; then false; fi
 as_root 'systemctl enable tallyglass-{member,member-draws,mirror}'
 
 # Its units are those that setup writes where there is no package.
@@ -101,4 +102,4 @@ for step in remove purge; do
 done
 diff <(echo "$before") <(kept)
 grep '^stop tallyglass-member' "$root/trial/calls"
-[ -z "$(as_root 'find /usr/bin /etc/systemd/system/*.wants /usr/lib/systemd -name "tallyglass*"')" ]
+[ -z "$(as_root 'find /usr/bin /etc/systemd /usr/lib/systemd -name "tallyglass*"')" ]

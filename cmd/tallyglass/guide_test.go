@@ -18,7 +18,7 @@ func TestTheGuideTakesAsFewCommandsAsItSays(t *testing.T) {
 		return len(regexp.MustCompile(`\n|&&|;|\|`).FindAllString(text, -1))
 	}
 	under := func(heading string) int { return count(documentedBlocks(t, heading)...) }
-	install := count(documentedBlocks(t, "Install")[1:]...) // the first builds the release
+	install := under("Install")
 	member := under("1. Each operator makes keys") + under("2. Each operator makes the genesis") + under("3. Each operator starts a member")
 	if got := fmt.Sprint(install+member, install+under("Mirrors and a CDN"), under("A chain for draws")); got != "8 5 3" {
 		t.Errorf("a member, a mirror and a second chain take %s commands", got)

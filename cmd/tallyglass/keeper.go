@@ -133,7 +133,7 @@ func setUpKeeper(cmd *cobra.Command, site *setup.Site, given map[string]any) err
 		given["socket"] = k.Socket
 	}
 	mirror, told := &setup.Site{Root: site.Root, Role: "mirror"}, map[string]any{"keeper": k.Socket}
-	if isSetUp, err := durable.Exists(mirror.UnitPath()); err != nil || !isSetUp {
+	if isSetUp, err := durable.Exists(mirror.Home()); err != nil || !isSetUp {
 		return errors.Join(err, errors.New(`no mirror is set up here; run "tallyglass setup mirror" first`))
 	} else if err := tryOut(mirror, told, mirrorServer, func() error { _, err := m.config(); return err }); err != nil {
 		return fmt.Errorf("the mirror's settings: %w", err)

@@ -421,7 +421,10 @@ func (s *site) shell(machine, script string) (string, error) {
 }
 
 func documentedBlocks(t *testing.T, heading string) (blocks []string) {
-	pages := string(chaintest.Must(os.ReadFile("../../docs/OPERATING.md"))) + string(chaintest.Must(os.ReadFile("../../docs/RUNBOOK.md")))
+	var pages string
+	for _, page := range []string{"INSTALLING", "OPERATING", "RUNBOOK"} {
+		pages += string(chaintest.Must(os.ReadFile("../../docs/" + page + ".md")))
+	}
 	_, section, found := strings.Cut(pages, "## "+heading+"\n")
 	if !found {
 		t.Fatalf("no page has the heading %q", heading)

@@ -194,7 +194,7 @@ func (r setupResult) print(cmd *cobra.Command, site *setup.Site) error {
 	r.Settings, r.Start = site.SettingsPath(), "systemctl enable --now "+site.Unit()
 	if site.Root != "" {
 		r.Start = fmt.Sprintf("tallyglass %s --config %s", site.Role, r.Settings)
-	} else if _, err := os.Stat("/usr/local/bin/tallyglass"); err != nil {
+	} else if _, err := os.Stat("/usr/local/bin/tallyglass"); err != nil && !site.IsPackaged() {
 		fmt.Fprintln(cmd.ErrOrStderr(), "warning: the unit runs /usr/local/bin/tallyglass, so install the program there")
 	}
 	if !site.HasShippedUnit() {

@@ -62,6 +62,8 @@ func (s *Site) Prepare() error {
 		os.Chmod(s.Etc(""), 0o755), s.MakeOwn(s.Home()))
 	if err != nil {
 		return err
+	} else if s.IsPackaged() {
+		return s.reloadSystemd() // the operator may have moved a unit out of its way
 	}
 	if exists, err := durable.Exists(s.UnitPath()); exists || err != nil { // the operator may have added to it
 		return err
@@ -76,9 +78,18 @@ func (s *Site) shippedUnit() string {
 	).Replace(shipped("systemd/tallyglass-" + s.Role + ".service"))
 }
 
-// HasShippedUnit reports whether its unit is as this release would write it.
+// IsPackaged reports whether a package has brought its unit. One at UnitPath would hide that, and miss its upgrades.
+func (s *Site) IsPackaged() bool {
+	_, err := os.Stat(filepath.Join(s.Root, "/usr/lib/systemd/system", s.Unit()+".service"))
+	return err == nil
+}
+
+// HasShippedUnit reports whether its unit is the package's, or with no package as this release would write it.
 func (s *Site) HasShippedUnit() bool {
-	unit, _ := os.ReadFile(s.UnitPath())
+	unit, err := os.ReadFile(s.UnitPath())
+	if s.IsPackaged() {
+		return errors.Is(err, fs.ErrNotExist)
+	}
 	return string(unit) == s.shippedUnit()
 }
 
@@ -118,6 +129,10 @@ func (s *Site) tellSystemd(path, text string) error {
 	if err := durable.Publish(path, []byte(text)); err != nil {
 		return err
 	}
+	return s.reloadSystemd()
+}
+
+func (s *Site) reloadSystemd() error {
 	if _, err := os.Stat("/run/systemd/system"); s.Root != "" || err != nil { // as when an image is being built
 		return nil
 	}
