@@ -79,4 +79,4 @@ The price is [KB13](bugs/KB13-draws-wait-for-a-majority.md): with half of its mi
 | `accept` with three mirrors | It took 0.1 s, also with one dead, and 1 s with one silent. Tickets came with 2.9 s left. |
 | a folder that the last release filled, in Go and in Node | Both new offices gave its 20 receipts, and the old and new checkers agreed on each. |
 
-One bug is open: a failed write that cannot be taken back can give an order two tickets ([OC4](bugs/OC4-failed-write-gives-two-tickets.md)).
+One bug was fixed later: a failed write that could not be taken back could give an order two tickets ([OC4](bugs/OC4-failed-write-gives-two-tickets.md)).

@@ -51,6 +51,13 @@ func (f *file) save(position int) error {
 	return f.await(position, nil)
 }
 
+// mayHoldMore reports whether a write that has failed could not be taken back.
+func (f *file) mayHoldMore() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.isLong
+}
+
 // end waits for the last writes, but not for a disk that hangs. No ticket leaves for a draw that it does not count.
 func (f *file) end(wait time.Duration) (saved int, isExact bool) {
 	defer f.mend()
@@ -86,8 +93,8 @@ func (f *file) mend() {
 
 func (f *file) await(position int, limit <-chan time.Time) (err error) {
 	for f.saved <= position {
-		if err := cmp.Or(f.failure, err); err != nil {
-			return err
+		if err != nil || (f.failure != nil && f.writing == nil) {
+			return cmp.Or(f.failure, err)
 		} else if f.writing == nil {
 			f.writing = make(chan struct{})
 			go f.write(f.saved, f.size)
@@ -186,7 +193,7 @@ func (f *file) takeBack(size int64) (failure error) {
 }
 
 func shorten(path string, size int64) error {
-	if info, err := os.Stat(path); err != nil || info.Size() < size {
+	if info, err := os.Stat(path); err != nil || info.Size() <= size {
 		return err
 	} else if err := os.Truncate(path, size); err != nil {
 		return err

@@ -161,9 +161,12 @@ func (o *Office) sellClosing(order Order, closes time.Time) (*draw.Ticket, error
 	defer o.work.Done()
 	// The disk, or the whole process, may stand still for any time.
 	if err := b.file.save(position); err != nil {
+		if b.file.mayHoldMore() {
+			o.orders.note(order.ID, place{source: &source{batch: b.id}, isUnsure: true})
+		}
 		return nil, err
 	}
-	o.orders.note(order.ID, place{&source{batch: b.id}, position})
+	o.orders.note(order.ID, place{source: &source{batch: b.id}, line: position})
 	if time.Since(b.begun) > o.blocks(4*longestOpen) {
 		return nil, errStalled
 	} else if !closes.After(time.Now()) {

@@ -26,6 +26,9 @@ var orderID = regexp.MustCompile(`^[!-~]*$`)
 // ErrOtherOrder reports an ID that an earlier order had, which asked for something else.
 var ErrOtherOrder = errors.New("the order's ID has been used for another ticket")
 
+var errUnsure = fmt.Errorf("%w: the disk failed while it saved this order; repeat it once the office is opened again",
+	ErrBusy)
+
 // An Order asks for one ticket.
 type Order struct {
 	// ID is the seller's own name for the sale, in up to 128 ASCII characters with no space. No ticket shows it.
@@ -99,6 +102,8 @@ func (o *Office) sellOnce(order Order) (*draw.Ticket, error) {
 	at, isSold := o.orders.find(order.ID)
 	if !isSold {
 		return o.sellNew(o.ctx, order)
+	} else if at.isUnsure {
+		return nil, errUnsure
 	}
 	o.counts.repeated.Add(1)
 	sales, err := o.salesIn(*at.source)
@@ -157,6 +162,9 @@ type orders struct {
 type place struct {
 	*source
 	line int
+	// isUnsure is for a failed write that could not be taken back. The next office will find the line or not,
+	// so only that one can tell whether the order has a ticket.
+	isUnsure bool
 }
 
 func (b *orders) find(id string) (place, bool) {
@@ -207,7 +215,7 @@ func (o *Office) recallOrders() error {
 	}
 	for i, ids := range slices.Backward(found) {
 		for line, id := range ids {
-			o.orders.note(id, place{&sources[i], line})
+			o.orders.note(id, place{source: &sources[i], line: line})
 		}
 	}
 	o.orders.isRead = true

@@ -221,7 +221,7 @@ func (o *Office) sellSlip(n *numbering, round uint64, sales []*sale) error {
 	from := &source{slip: stem + soldSuffix}
 	for i, s := range sales {
 		s.sheet, s.position = sheet, i
-		o.orders.note(sheet.Order(i), place{from, i})
+		o.orders.note(sheet.Order(i), place{source: from, line: i})
 	}
 	return nil
 }

@@ -149,6 +149,30 @@ test("a write that fails at the twin is taken back", async (t) => {
   assert.equal((await folder.read(file.batch.claim))[0].batch.size, 1);
 });
 
+test("a write that cannot be taken back gives its order no second ticket", async (t) => {
+  t.mock.method(console, "warn", () => {});
+  t.mock.method(Date, "now", () => +chain.due(1000));
+  const folder = await newFolder(t);
+  let office = await Office.open(client, organiser, folder.dir);
+  t.after(() => office.close());
+  const sell = (order) => office.submit({ method: "integers", count: 1, range: { min: 1, max: 6 }, order });
+  await sell("bo-16");
+  const [[, [path]]] = await waitingIn(folder.dir);
+  const spares = join(folder.dir, "spare");
+  fs.mkdirSync(`${path}.2`); // so the next write fails at its last step
+  fs.rmSync(spares, { recursive: true });
+  fs.symlinkSync("spare", spares); // and so does taking it back
+  await assert.rejects(sell("ann-17"), { code: "EISDIR" });
+  fs.rmdirSync(`${path}.2`);
+  fs.unlinkSync(spares);
+  await assert.rejects(sell("ann-17"), { code: "unavailable", message: /opened again/ });
+  await sell("cy-18");
+  await office.close();
+  office = await Office.open(client, organiser, folder.dir);
+  assert.deepEqual(await sell("ann-17"), await sell("ann-17"));
+  await office.close();
+});
+
 test("a restore gives a folder no second seller", async (t) => {
   const folder = await newFolder(t);
   await withOffice(t, folder.dir, async (sell) => {

@@ -57,7 +57,7 @@ export const twinOf = (path: string, draws: number) => `${path}.${draws}`;
 export const lastTwinOf = (path: string, draws: number) => `${twinOf(path, draws)}.last`;
 
 async function shorten(path: string, size: number): Promise<void> {
-  if ((await lstat(path)).size < size) return;
+  if ((await lstat(path)).size <= size) return;
   await truncate(path, size);
   await sync(path);
 }
@@ -94,6 +94,11 @@ export class BatchFile {
 
   get hasRoom(): boolean {
     return !this.#failure && this.batch.size < MAX_BATCH && this.#size < FULL_SIZE;
+  }
+
+  /** Whether a write that has failed could not be taken back. */
+  get mayHoldMore(): boolean {
+    return this.#isLong;
   }
 
   /** Returns once the draws that the batch has now are on the disk. One caller writes for all who wait. */

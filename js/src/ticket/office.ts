@@ -16,7 +16,7 @@ import { checkBacklog, overdueAt, PATIENCE, Pulse, SILENCE, stalled } from "./gu
 import { Held, NOT_OURS } from "./held.js";
 import { copied, marksIn, occupy, takeOver, turnOf } from "./original.js";
 import { codeOn } from "./parts.js";
-import { Orders, type Sale, soldIn, type Source, ticketIn } from "./orders.js";
+import { Orders, type Sale, soldIn, type Source, ticketIn, UNSURE } from "./orders.js";
 import { SlipDesk } from "./slip-desk.js";
 import { makeTicketPlan, partBytes, planOf, type Ticket, type TicketPlan } from "./ticket.js";
 import { blockTime, closingGap, lookahead } from "./claims.js";
@@ -59,6 +59,11 @@ export interface Stats {
 }
 
 const tooLate = () => new TallyglassError("too-late", "the ticket's closing second has passed");
+const unsure = () =>
+  new TallyglassError(
+    "unavailable",
+    "the disk failed while it saved this order; repeat it once the office is opened again",
+  );
 
 /** How many seconds a ticket has to reach its buyer, unless its closing second is chosen. */
 const LEAST_NOTICE = 5;
@@ -227,6 +232,7 @@ export class Office {
     const at = await this.#orders.find(order);
     this.#life.signal.throwIfAborted();
     if (!at) return sell();
+    if (at.line === UNSURE) throw unsure();
     this.#counts.repeated++;
     const draws = await this.#drawsIn(at.source);
     for (let k = 0; draws && k < draws.size; k++) {
@@ -264,7 +270,10 @@ export class Office {
     if (needsCut || this.#isOpenTooLong()) this.#cut();
     const { file, begun } = this.#open ?? this.#begin(now);
     const part = file.batch.add(plan, second, order);
-    await file.save();
+    await file.save().catch((error) => {
+      if (file.mayHoldMore) this.#orders.note(order, { claim: file.batch.claim }, UNSURE);
+      throw error;
+    });
     this.#orders.note(order, { claim: file.batch.claim }, part);
     const ticket = await file.batch.signed(part, this.#key);
     // The disk, or the whole process, may stand still for any time.

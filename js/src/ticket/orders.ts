@@ -27,6 +27,12 @@ export interface Line {
   readonly line: number;
 }
 
+/**
+ * The line of a failed write that could not be taken back. The next office will find it or not, so only that one can
+ * tell whether the order has a ticket.
+ */
+export const UNSURE = -1;
+
 /** A ticket that an office has saved for a buyer, who may not have got or accepted it. */
 export interface Sale {
   readonly order?: string;
