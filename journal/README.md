@@ -740,7 +740,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [OC1](bugs/OC1-overlay-makes-the-original-a-copy.md) | On an overlay file system, an office in Go took its own folder for a copy | fixed | a tester |
 | [OC2](bugs/OC2-wait-delays-too-much.md) | The wait for a seller delayed results after an orderly reboot, and later sales too | fixed | a tester |
 | [OC3](bugs/OC3-snapshot-beside-a-stopped-seller.md) | A snapshot that is opened beside a stopped seller withholds later sales | open | a review |
-| [OC4](bugs/OC4-failed-write-gives-two-tickets.md) | A failed write that cannot be taken back can give an order two tickets | open | a review |
+| [OC4](bugs/OC4-failed-write-gives-two-tickets.md) | A failed write that cannot be taken back can give an order two tickets | fixed | a review |
 | [YT1](bugs/YT1-claim-outruns-its-twin.md) | After a kill, a restart and a restore, no ticket of a batch had a receipt | fixed | a tester |
 | [YT2](bugs/YT2-closed-pipe-ends-a-command.md) | A closed pipe ended a command between showing a code and registering it | fixed | a tester |
 | [YH2](bugs/YH2-member-with-no-seat-takes-rounds-back.md) | A member with no seat, an old disk and a slow clock took rounds back | fixed | a review |
@@ -809,7 +809,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PH11](bugs/PH11-second-draw-skips-the-warning.md) | No warning came of more winners than entrants | fixed | a tester |
 | [PH12](bugs/PH12-every-proof-is-not-marked-private.md) | A file with every private name was named like the one to publish | fixed | a tester |
 | [PH13](bugs/PH13-full-stop-and-byte-order-mark.md) | A true link or receipt was called damaged | fixed | a tester |
-| [PH14](bugs/PH14-misread-file-of-an-earlier-plan.md) | A file that an earlier plan misread is called false | open | a tester |
+| [PH14](bugs/PH14-misread-file-of-an-earlier-plan.md) | A file that an earlier plan misread is called false | fixed | a tester |
 | [WL1](bugs/WL1-every-listed-mirror-emptied.md) | Restored members fork if every mirror that they list was emptied too | fixed | a tester |
 | [ZC1](bugs/ZC1-slow-mirror-lifts-the-guard.md) | A mirror with a slow clock lets restored members fork | fixed | a tester |
 | [ZC2](bugs/ZC2-fast-clock-stops-following.md) | After a mirror's clock was briefly fast, restarted members do not vote | fixed | a tester |

@@ -68,5 +68,5 @@ Receipts that `e9cccf82` made of seven lists kept every green, and their forged 
 **What stays amber for an earlier plan** is a changed workbook with several sheets, spare rows, an unknown title or spare columns, a changed file that is not in Unicode, and a wide table with no spare row.
 An honest file can look just so: it was saved again, or read in an encoding or by columns that no search tries. So red would only be a guess. Neither verdict is success, the plain list settles it, and no stored file lost a green.
 
-One true file is still red ([PH14](bugs/PH14-misread-file-of-an-earlier-plan.md)). So is one with tickets beside its names, once a blank line makes its `sep=` line a row.
+One true file stayed red until later ([PH14](bugs/PH14-misread-file-of-an-earlier-plan.md)). Still red is one with tickets beside its names, once a blank line makes its `sep=` line a row.
 A failed search can also take far more than a few seconds. For a changed table of 120 rows with repeats, it had not ended after 13 s of CPU on a busy machine, in `e9cccf82` as now (measured).

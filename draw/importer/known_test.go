@@ -35,9 +35,6 @@ func TestARowInWhiteIsNotDrawnUnasked(t *testing.T) {
 }
 
 func TestAFileThatAnEarlierPlanMisreadIsNotCalledFalse(t *testing.T) {
-	if known.Bug(t, "PH14", "is called false") {
-		return
-	}
 	source := Source{"a.txt", []byte("Zoë Lee\nBob Ray\nCy Day\n")}
 	plan := planOf(must(Import(source, Answers{Encoding: "macintosh"}, draw.Rules{})), draw.Rules{})
 	if plan.Entrants.Reading = ""; verdictOn(source, plan) == "false" {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
@@ -11,6 +13,8 @@ import (
 
 // A search ends after so many imports, or so many bytes in all, which take a few seconds.
 const mostTries, mostBytes, leastTries = 3000, 30_000_000, 12
+
+func triesFor(source Source) int { return max(leastTries, min(mostTries, mostBytes/(len(source.Data)+1))) }
 
 // MayBeImported reports whether a plan's list may have been imported from some other file.
 func MayBeImported(plan *draw.Plan) bool {
@@ -41,7 +45,7 @@ func Find(source Source, answers Answers, plan *draw.Plan) (*Result, *draw.List,
 	stated, usual, found := &search{says: parseStatement(plan.Entrants.Reading)}, &search{}, &search{}
 	for _, s := range []*search{stated, usual, {rowByRow: true}, {rowByRow: true, manner: manner{former: true}}} {
 		s.source, s.plan, s.asksLess = source, plan, s.says == nil
-		s.tries = max(leastTries, min(mostTries, mostBytes/(len(source.Data)+1)))
+		s.tries = triesFor(source)
 		if (s == stated && !s.fromStatement()) || (s != stated && !s.from(answers, false) && !s.fromChoices(answers)) {
 			continue
 		} else if s.result.IsBoundBy(plan) {
@@ -54,7 +58,7 @@ func Find(source Source, answers Answers, plan *draw.Plan) (*Result, *draw.List,
 		return found.result, found.list, nil
 	} else if !reflect.DeepEqual(answers, Answers{}) { // which may have been wrong
 		return Find(source, Answers{}, plan)
-	} else if mayBeBound(stated, usual) {
+	} else if mayBeBound(stated, usual) || mayBeMisread(usual) {
 		return nil, nil, ErrCannotTell
 	}
 	return nil, nil, ErrOtherFile
@@ -97,6 +101,30 @@ func mayBeBound(stated, usual *search) bool {
 		}
 	}
 	return false
+}
+
+// rareEncodings are those of the Encoding Standard that garble only the accents of a file in UTF-8, but for Windows-1252.
+var rareEncodings = strings.Fields(`
+	macintosh windows-1250 windows-1251 windows-1253 windows-1254 windows-1255 windows-1256 windows-1257
+	windows-1258 windows-874 iso-8859-2 iso-8859-3 iso-8859-4 iso-8859-5 iso-8859-6 iso-8859-7 iso-8859-8
+	iso-8859-10 iso-8859-13 iso-8859-14 iso-8859-15 iso-8859-16 koi8-r koi8-u ibm866 x-mac-cyrillic gb18030 big5
+	euc-jp shift_jis euc-kr`)
+
+// mayBeMisread reports whether a rare encoding gives the list of a plan that does not say how its file was read.
+// The file then shows other names than were drawn, so it does not pass either. They share the tries of one search.
+func mayBeMisread(usual *search) bool {
+	data := usual.source.Data
+	hasAccent := slices.ContainsFunc(data, func(b byte) bool { return b >= utf8.RuneSelf })
+	if usual.plan.Entrants.Reading != "" || !hasAccent || isWorkbook(data) {
+		return false
+	}
+	return slices.ContainsFunc(rareEncodings, func(encoding string) bool {
+		s := &search{manner: usual.manner, source: usual.source, plan: usual.plan}
+		s.tries = max(2, triesFor(s.source)/len(rareEncodings))
+		r := &reading{Answers: Answers{Encoding: encoding}, Result: new(Result), joined: map[int]bool{}}
+		rows, _, _ := r.rowsIn(s.source) // a failure gives none
+		return hashOf(rows, nil) == s.plan.Entrants.Source || s.from(r.Answers, false) || s.fromChoices(r.Answers)
+	})
 }
 
 // fromStatement lets the file have been saved again with another separator or encoding, or with its header moved.

@@ -114,9 +114,16 @@ func TestEachPlanAndFileHasItsVerdict(t *testing.T) {
 	file = "Zoë Lee\nBob Ray\nCy Day\n"
 	add("UTF-8 that was read as Windows-1252.txt", file, Answers{Encoding: "windows-1252"}, draw.Rules{},
 		map[string]string{file: "bound bound", with(file, "Ray", "Roy"): "false false"})
+	for _, encoding := range []string{"macintosh", "windows-1251", "gbk"} {
+		add("UTF-8 that was read as "+encoding+".txt", file, Answers{Encoding: encoding}, draw.Rules{},
+			map[string]string{file: "bound unknown", with(file, "Ray", "Roy"): "false false"})
+	}
 	file = "Name,Town\nZoë Lee,Ely\nStaff Member,Ayr\nCy Day,Rye\n"
 	add("the same with a dropped row.csv", file, Answers{Encoding: "windows-1252", Names: []string{"1"}, Drop: []int{3}},
 		draw.Rules{}, map[string]string{file: "bound unknown"})
+	file = "Name\n" + seven + "Zoë Lee\nStaff Member\nHal Orr\nIda Ng\nJo Poe\nKit Roe\nLu Sim\nMo Tan\n"
+	add("a rare encoding with a dropped row.txt", file, Answers{Encoding: "macintosh", Drop: []int{10}},
+		draw.Rules{}, map[string]string{file: "bound unknown", with(file, "Orr", "Ott"): "false false"})
 	file = "Club draw\nTeam,Town\nLions,Ely\nBYE,Ayr\nBears,Rye\nWolves,Ware\n"
 	add("a title and a bye that count.csv", file, Answers{Names: []string{"1"}, Keep: []int{1, 4}},
 		draw.Rules{Method: draw.Bracket}, map[string]string{file: "bound unknown"})

@@ -17,6 +17,13 @@ import { isWorkbook } from "./workbook.js";
 const DIFFERS = "a name, a number of tickets or a row differs from the plan's list";
 
 const WINDOWS = "windows-1252";
+/** The other encodings of the Encoding Standard that garble only the accents of a file in UTF-8. */
+const RARE_ENCODINGS = `
+  macintosh windows-1250 windows-1251 windows-1253 windows-1254 windows-1255 windows-1256 windows-1257 windows-1258
+  windows-874 iso-8859-2 iso-8859-3 iso-8859-4 iso-8859-5 iso-8859-6 iso-8859-7 iso-8859-8 iso-8859-10 iso-8859-13
+  iso-8859-14 iso-8859-15 iso-8859-16 koi8-r koi8-u ibm866 x-mac-cyrillic gb18030 big5 euc-jp shift_jis euc-kr`
+  .trim()
+  .split(/\s+/);
 
 /** The search ends after so many imports, or so many bytes in all, which take a few seconds. */
 const [MOST_TRIES, MOST_BYTES, LEAST_TRIES] = [3000, 30_000_000, 12];
@@ -91,17 +98,17 @@ class Search {
     this.tries = Math.max(LEAST_TRIES, Math.min(MOST_TRIES, Math.floor(MOST_BYTES / (sizeOf(source) + 1))));
   }
 
-  run(): Imported | undefined {
+  run(given: Answers = {}): Imported | undefined {
     const { answers } = this.way.says ?? {};
     // The file may have been saved again with another separator or encoding, or with its header moved.
     if (answers) {
       const found = this.from(answers) ?? this.from({ ...answers, encoding: undefined, separator: undefined });
       return found ?? (answers.header ? this.from({ ...answers, header: undefined }) : undefined);
     }
-    let matched = this.from({});
+    let matched = this.from(given);
     for (const choice of choicesAmong(this.columns)) {
       if (matched || this.tries <= 0) break;
-      matched = this.from(choice);
+      matched = this.from({ ...given, ...choice });
     }
     return matched;
   }
@@ -157,6 +164,21 @@ function mayBeBound(usual: Search, stated = usual): boolean {
 }
 
 /**
+ * Whether a rare encoding gives the list of a plan that does not say how its file was read. The file then shows other
+ * names than were drawn, so it does not pass either. They share the tries of one search.
+ */
+function mayBeMisread({ source, rules, by }: Search): boolean {
+  if (typeof source === "string" || ("entrants" in by && by.entrants?.reading)) return false;
+  if (source.bytes.every((byte) => byte < 0x80) || isWorkbook(source.bytes)) return false;
+  return RARE_ENCODINGS.some((encoding) => {
+    const search = new Search(source, rules, by, {});
+    search.tries = Math.max(2, Math.floor(search.tries / RARE_ENCODINGS.length));
+    const rows = unlessRefused(() => rowsIn(source, new Reading({ encoding }, {}, {})).rows) ?? [];
+    return ("entrants" in by && by.entrants?.source === hashOf(rows, [])) || !!search.run({ encoding });
+  });
+}
+
+/**
  * Reads a plan's list from the file that it was imported from, in the way that the plan states. If the plan does not
  * say, or the file has changed, it tries answers. It fails as `invalid` only if no answers could make the file one that
  * the plan binds, and else as `unknown`. If the rules come from a claim, give that too.
@@ -177,7 +199,7 @@ export async function findImport(source: Source, rules: Rules, by = rules as Bin
     unbound ??= found;
   }
   if (unbound) return unbound;
-  check(mayBeBound(searches[says ? 1 : 0], searches[0]), DIFFERS);
+  check(mayBeBound(searches[says ? 1 : 0], searches[0]) || mayBeMisread(searches[0]), DIFFERS);
   throw unknown("no way was found to read the plan's list from it, which does not show that it is false");
 }
 
