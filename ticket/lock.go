@@ -12,16 +12,10 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
-
-	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
-const (
-	// lockWait lets the last owner's process finish ending.
-	lockWait = 2 * time.Second
-	// oldLease is how long a Node office of an earlier release holds its lock, which is a folder, without touching it.
-	oldLease = 10 * time.Second
-)
+// lockWait lets the last owner's process finish ending.
+const lockWait = 2 * time.Second
 
 // A folderLock is an office's hold on its folder. It locks the folder itself, since a restore may replace any file,
 // and also the file "lock", which is what earlier releases and other machines see.
@@ -32,15 +26,7 @@ type folderLock struct {
 
 func lockFolder(ctx context.Context, dir string) (*folderLock, error) {
 	l := &folderLock{folder: flock.New(dir, flock.SetFlag(os.O_RDONLY)), file: flock.New(filepath.Join(dir, "lock"))}
-	taken := fmt.Errorf("another office is using %s", dir)
-	if old, err := os.Stat(l.file.Path()); err == nil && old.IsDir() {
-		if !delay.Sleep(ctx, min(oldLease, oldLease-time.Since(old.ModTime()))) {
-			return nil, ctx.Err()
-		} else if now, err := os.Stat(l.file.Path()); err == nil && !now.ModTime().Equal(old.ModTime()) {
-			return nil, taken
-		}
-		_ = syscall.Rmdir(l.file.Path()) // which spares the file of an office that has come first
-	}
+	_ = syscall.Rmdir(l.file.Path()) // a killed Node office of the first release left its lock as a folder
 	// An overlay file system gives a folder a new birth at its first write, which must come before its mark is read.
 	if file, err := os.OpenFile(l.file.Path(), os.O_WRONLY, 0); err == nil {
 		file.Close()
@@ -58,7 +44,7 @@ func lockFolder(ctx context.Context, dir string) (*folderLock, error) {
 	if err == nil {
 		return l, nil
 	} else if errors.Is(err, context.DeadlineExceeded) {
-		err = taken
+		err = fmt.Errorf("another office is using %s", dir)
 	}
 	return nil, errors.Join(err, l.release())
 }

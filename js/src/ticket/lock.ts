@@ -2,15 +2,13 @@
 // long that is paused. journal/keeping-every-ticket.md has the other ways that were weighed.
 import { spawnSync } from "node:child_process";
 import { closeSync, openSync } from "node:fs";
-import { constants, lstat, rmdir, stat } from "node:fs/promises";
+import { constants, rmdir, stat } from "node:fs/promises";
 import { platform } from "node:process";
 import { sleep } from "../client/http.js";
 import { TallyglassError } from "../errors.js";
 
 /** It lets the last owner's process finish ending. */
 const WAIT = 2000;
-/** How long a Node office of an earlier release holds its lock, which is a folder, without touching it. */
-const OLD_LEASE = 10_000;
 /** O_EXLOCK, which Node does not name. Linux has no such flag. */
 const LOCKING = /darwin|bsd/.test(platform) ? 0x20 | constants.O_NONBLOCK : 0;
 
@@ -48,12 +46,7 @@ export interface FolderLock {
  */
 export async function lockFolder(dir: string, signal?: AbortSignal): Promise<FolderLock> {
   const [path, taken] = [`${dir}/lock`, new TallyglassError("unavailable", `another office is using ${dir}`)];
-  const old = await lstat(path).catch(() => undefined);
-  if (old?.isDirectory()) {
-    await sleep(Math.min(OLD_LEASE, old.mtimeMs + OLD_LEASE - Date.now()), signal);
-    if ((await lstat(path).catch(() => old)).mtimeMs !== old.mtimeMs) throw taken;
-    await rmdir(path).catch(() => {}); // which spares the file of an office that has come first
-  }
+  await rmdir(path).catch(() => {}); // a killed office of the first release left its lock as a folder
   const identity = () => stat(dir, { bigint: true }).then(({ dev, ino }) => `${dev} ${ino}`);
   const [held, deadline] = [await identity(), Date.now() + WAIT];
   const descriptors: number[] = [];
