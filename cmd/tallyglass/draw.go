@@ -87,16 +87,6 @@ func planFlag(text string) (hash beacon.Hash, err error) {
 	return hash, nil
 }
 
-func idFlag(text string) (beacon.DrawID, error) {
-	id, err := beacon.ParseDrawID(text)
-	if err != nil {
-		return id, fmt.Errorf("--draw: %v", err) // not wrapped, since it is no verdict on a document
-	} else if id == (beacon.DrawID{}) { // which a draw.Trust would take for no ID at all
-		return id, errors.New("--draw: no draw has this ID")
-	}
-	return id, nil
-}
-
 // readersRule is the one thing that no program can check for the holder of an ID.
 const readersRule = "This counts only if you had the ID before its closing time, and entries or bets ended by then."
 
@@ -126,22 +116,6 @@ func describePlan(w io.Writer, p *draw.Plan) {
 	if p.Registration == nil {
 		fmt.Fprintf(w, "round     %d, due at %s\n", p.Round, p.Due)
 	}
-}
-
-// planValues is describePlan for --json.
-func planValues(p *draw.Plan) object {
-	value := object{"plan": p, "plan_hash": p.Hash()}
-	if p.Registration != nil {
-		value["draw"] = p.ID().String()
-	}
-	return value
-}
-
-func receiptValues(r *draw.Receipt) object {
-	value := planValues(r.Plan)
-	value["round"], value["due"] = r.Round.Number, r.Round.Due.Format(beacon.TimeLayout)
-	value["extra"], value["result"] = r.Extra, r.Result
-	return value
 }
 
 func describeRules(w io.Writer, r draw.Rules, count, weight uint64) {

@@ -18,6 +18,7 @@ import (
 
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/calls"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
@@ -182,7 +183,7 @@ func (f *commitFlags) commitUnregistered(
 	f.describeNewPlan(stderr, plan, list)
 	fmt.Fprintf(stderr, "\nWrote %s. Publish this hash within %v, where you cannot change it, and publish no other:\n",
 		f.out, c.Due(round).Sub(now).Truncate(time.Second))
-	return writeResult(stdout, f.given("json"), planValues(plan), fmt.Sprintln(plan.Hash()))
+	return writeResult(stdout, f.given("json"), calls.PlanValues(plan), fmt.Sprintln(plan.Hash()))
 }
 
 // plainPath is where the plain list goes.

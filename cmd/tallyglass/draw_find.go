@@ -15,6 +15,7 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/calls"
 )
 
 func drawFindCommand() *cobra.Command {
@@ -103,10 +104,9 @@ func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) 
 	if err != nil {
 		return err
 	} else if wantsJSON(cmd) {
-		maps.Copy(origin.values, object{"status": status, "draw": id.String(),
-			"closes": id.Closes().Format(beacon.TimeLayout), "organiser": claim.Organiser, "plan_hash": claim.Plan,
-			"rules": claim.Rules, "count": claim.Count, "weight": claim.Weight,
-			"round": stamp.Round, "due": c.Due(stamp.Round).Format(beacon.TimeLayout)})
+		origin.values["status"], origin.values["draw"] = status, id.String()
+		origin.values["closes"] = id.Closes().Format(beacon.TimeLayout)
+		maps.Copy(origin.values, calls.ClaimValues(c.Chain(), claim, stamp))
 		maps.Copy(origin.values, age.Values())
 		if claim.Stratified {
 			origin.values["stratified"] = true

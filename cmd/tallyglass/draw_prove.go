@@ -10,6 +10,7 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/draw/importer"
+	"tallyglass.example/tallyglass/internal/calls"
 )
 
 type proveFlags struct {
@@ -106,7 +107,7 @@ or the one that the organiser of an unregistered draw has published.`,
 			}
 			p := proofs[0]
 			if wantsJSON(cmd) {
-				value := planValues(&p.Plan)
+				value := calls.PlanValues(&p.Plan)
 				value["listed"], value["name"], value["position"], value["weight"] = true, p.Name, p.Position, p.Weight
 				var others []object
 				for _, other := range proofs[1:] {

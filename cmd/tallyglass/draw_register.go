@@ -18,6 +18,7 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/calls"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
@@ -233,7 +234,7 @@ func (f *commitFlags) register(
 	} else if list != nil && drawsNumbers(plan.Method) {
 		writeIndex(strings.TrimSuffix(f.out, ".json")+".index", list, stderr)
 	}
-	return writeResult(stdout, f.given("json"), planValues(plan), fmt.Sprintln(plan.ID()))
+	return writeResult(stdout, f.given("json"), calls.PlanValues(plan), fmt.Sprintln(plan.ID()))
 }
 
 // planOf catches a slip in the flags, which would register some other ID and leave the tickets' own void.
@@ -243,7 +244,7 @@ func (f *commitFlags) planOf(
 	if !f.given("draw") {
 		return o.Plan(chain, terms, list)
 	}
-	id, err := idFlag(f.announced)
+	id, err := calls.ParseID("--draw", f.announced)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/calls"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
@@ -106,7 +107,7 @@ func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Write
 	}
 	fmt.Fprintf(stderr, "Wrote %s.\n\n", f.out)
 	if f.json {
-		return writeResult(stdout, true, receiptValues(receipt), "")
+		return writeResult(stdout, true, calls.ReceiptValues(receipt), "")
 	}
 	return printDrawn(stdout, receipt.Result)
 }
@@ -140,13 +141,7 @@ func countDown(
 	ctx context.Context, c *client.Client, number uint64, stderr io.Writer,
 ) (round *beacon.Round, err error) {
 	start := time.Now()
-	wait := func() {
-		round, err = c.Wait(ctx, number)
-		if err == nil {
-			round, err = c.Confirm(ctx, round)
-		}
-	}
-	showProgress(stderr, wait, func() string {
+	showProgress(stderr, func() { round, err = calls.Confirmed(ctx, c, number) }, func() string {
 		if left := time.Until(c.Due(number)); left > 0 {
 			return fmt.Sprintf("Round %d is due in %v.", number, left.Round(time.Second))
 		} else if time.Since(start) > time.Second && left < -time.Second {

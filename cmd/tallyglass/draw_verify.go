@@ -16,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/draw/importer"
+	"tallyglass.example/tallyglass/internal/calls"
 )
 
 type drawVerifyFlags struct {
@@ -50,7 +51,7 @@ or as your file holds more than the plan binds, or no way to read it was found.`
 			if err := nameByFlag(cmd, r.Chain); err != nil {
 				return err
 			} else if wantsJSON(cmd) {
-				value := receiptValues(r)
+				value := calls.ReceiptValues(r)
 				value["valid"], value["list_checked"] = true, list != nil
 				maps.Copy(value, f.remarks(r))
 				maps.Copy(value, originOf(r.Chain, r.Round).values)
@@ -80,7 +81,7 @@ func readTrust(cmd *cobra.Command, chain, id, plan string) (trust draw.Trust, er
 	hash, err := chainFlag(chain)
 	trust.Chain = beacon.Hash(hash)
 	if err == nil && cmd.Flags().Changed("draw") {
-		trust.Draw, err = idFlag(id)
+		trust.Draw, err = calls.ParseID("--draw", id)
 	}
 	if err == nil && cmd.Flags().Changed("plan") {
 		trust.Plan, err = planFlag(plan)

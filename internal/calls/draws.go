@@ -141,15 +141,7 @@ func (s *Server) plan(ctx context.Context, r planRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return planValues(plan), nil
-}
-
-func planValues(plan *draw.Plan) map[string]any {
-	values := map[string]any{"plan": plan, "plan_hash": plan.Hash()}
-	if plan.Registration != nil {
-		values["draw"] = plan.ID().String()
-	}
-	return values
+	return PlanValues(plan), nil
 }
 
 func (s *Server) unregistered(ctx context.Context, r planRequest, list *draw.List) (*draw.Plan, error) {
@@ -164,7 +156,7 @@ func (s *Server) unregistered(ctx context.Context, r planRequest, list *draw.Lis
 }
 
 func (s *Server) forID(r planRequest, list *draw.List) (*draw.Plan, error) {
-	id, err := idIn(r.Draw)
+	id, err := ParseID(`"draw"`, r.Draw)
 	if err != nil {
 		return nil, err
 	}
@@ -196,16 +188,6 @@ func (s *Server) withNewID(ctx context.Context, terms draw.Terms, list *draw.Lis
 		return nil, err
 	}
 	return plan, secrecy.Check(ctx, s.client, chain.EarliestRound(plan.ID()))
-}
-
-func idIn(text string) (beacon.DrawID, error) {
-	id, err := beacon.ParseDrawID(text)
-	if err != nil {
-		return id, fmt.Errorf(`"draw": %v`, err) // not wrapped, since it is no verdict on a document
-	} else if id == (beacon.DrawID{}) { // which a draw.Trust would take for no ID at all
-		return id, errors.New(`"draw": no draw has this ID`)
-	}
-	return id, nil
 }
 
 type withPlan struct {
@@ -241,10 +223,6 @@ func (s *Server) registerDraw(ctx context.Context, r withPlan) (any, error) {
 	return map[string]any{"draw": plan.ID().String(), "round": round, "due": dueOf(chain, round)}, err
 }
 
-func dueOf(chain *beacon.Chain, round uint64) string {
-	return chain.Due(round).Format(beacon.TimeLayout)
-}
-
 type runRequest struct {
 	withPlan
 	entries
@@ -272,7 +250,7 @@ func (s *Server) run(ctx context.Context, r runRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	round, err := s.confirmed(ctx, number)
+	round, err := Confirmed(ctx, s.client, number)
 	if err != nil {
 		return nil, err
 	}
@@ -281,14 +259,6 @@ func (s *Server) run(ctx context.Context, r runRequest) (any, error) {
 		receipt.Announcement, _ = draw.FindAnnouncement(ctx, s.client, stamp) // no result depends on it
 	}
 	return receipt, err
-}
-
-func (s *Server) confirmed(ctx context.Context, number uint64) (*beacon.Round, error) {
-	round, err := s.client.Wait(ctx, number)
-	if err != nil {
-		return nil, err
-	}
-	return s.client.Confirm(ctx, round)
 }
 
 type entryRequest struct {

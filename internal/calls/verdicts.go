@@ -33,7 +33,7 @@ type lookUpRequest struct {
 }
 
 func (s *Server) findDraw(ctx context.Context, r lookUpRequest) (any, error) {
-	id, err := idIn(r.Draw)
+	id, err := ParseID(`"draw"`, r.Draw)
 	if err != nil {
 		return nil, err
 	}
@@ -50,9 +50,8 @@ func (s *Server) findDraw(ctx context.Context, r lookUpRequest) (any, error) {
 	case err != nil:
 		return nil, err
 	}
-	maps.Copy(answer, map[string]any{"organiser": claim.Organiser, "plan_hash": claim.Plan, "rules": claim.Rules,
-		"count": claim.Count, "weight": claim.Weight, "round": stamp.Round, "due": dueOf(chain, stamp.Round),
-		"stratified": claim.Stratified})
+	maps.Copy(answer, ClaimValues(chain, claim, stamp))
+	answer["stratified"] = claim.Stratified
 	announcement, _ := draw.FindAnnouncement(ctx, s.client, stamp) // no result depends on it
 	maps.Copy(answer, draw.AgeOf(chain, stamp, announcement).Values())
 	round, err := s.client.Get(ctx, stamp.Round)
@@ -74,7 +73,7 @@ type published struct {
 func (p published) trust(chain *beacon.Chain) (trust draw.Trust, err error) {
 	trust = draw.Trust{Chain: chain.Hash(), Plan: p.PlanHash}
 	if p.Draw != "" {
-		trust.Draw, err = idIn(p.Draw)
+		trust.Draw, err = ParseID(`"draw"`, p.Draw)
 	} else if p.PlanHash == (beacon.Hash{}) {
 		err = errors.New(`give the ID as "draw", or the "plan_hash", as you had it beforehand; ` +
 			"one that is copied from the document proves nothing")
@@ -104,7 +103,7 @@ func (s *Server) verified(ctx context.Context, r receiptRequest) (receipt *draw.
 	if err != nil {
 		return nil, nil, err
 	}
-	round, err := s.confirmed(ctx, receipt.Round.Number)
+	round, err := Confirmed(ctx, s.client, receipt.Round.Number)
 	if err == nil && round.Randomness != receipt.Round.Randomness {
 		err = fmt.Errorf("%w receipt: the mirrors have another value for its round", beacon.ErrInvalid)
 	}
@@ -130,10 +129,8 @@ func (s *Server) compareStamps(ctx context.Context, receipt *draw.Receipt) error
 	return err
 }
 
-func receiptValues(r *draw.Receipt) map[string]any {
-	values := planValues(r.Plan)
-	maps.Copy(values, map[string]any{"round": r.Round.Number, "due": dueOf(r.Chain, r.Round.Number), "extra": r.Extra,
-		"result": r.Result})
+func verifiedValues(r *draw.Receipt) map[string]any {
+	values := ReceiptValues(r)
 	maps.Copy(values, r.Age().Values())
 	return values
 }
@@ -143,7 +140,7 @@ func (s *Server) verify(ctx context.Context, r receiptRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	values := receiptValues(receipt)
+	values := verifiedValues(receipt)
 	values["valid"], values["list_checked"] = true, list != nil
 	return values, nil
 }
@@ -187,7 +184,7 @@ func (s *Server) checkEntry(ctx context.Context, r checkRequest) (any, error) {
 	for _, p := range proofs {
 		listed = append(listed, map[string]any{"name": p.Name, "position": p.Position, "weight": p.Weight})
 	}
-	values := planValues(&proofs[0].Plan)
+	values := PlanValues(&proofs[0].Plan)
 	values["listed"] = listed
 	return values, nil
 }
@@ -207,7 +204,7 @@ func (s *Server) winners(ctx context.Context, r winnersRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	values := receiptValues(receipt)
+	values := verifiedValues(receipt)
 	values["classes"] = tally.Classes
 	if len(tally.Prizes) > 0 {
 		values["prizes"] = tally.Prizes
