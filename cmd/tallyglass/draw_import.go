@@ -74,17 +74,13 @@ func (f *importFlags) run(ctx context.Context, stdout, stderr io.Writer) error {
 	if f.bracket || f.game.Seeds > 0 {
 		f.game.Method = draw.Bracket
 	}
-	for _, text := range f.drums {
-		drum, err := drumFlag(text)
-		if err != nil {
-			return err
-		}
-		f.game.Method, f.game.Drums = draw.Drums, append(f.game.Drums, drum)
+	if err := addDrums(&f.game, f.drums); err != nil {
+		return err
 	}
 	if err := checkGame(f.game); err != nil {
 		return err
 	}
-	file, err := f.list.open()
+	file, err := openInput(f.list.path)
 	if err != nil {
 		return err
 	}
@@ -276,7 +272,7 @@ func (f *commitFlags) acceptList(ctx context.Context, stderr io.Writer) (list *d
 	if f.list.path == "" {
 		return nil, errNoList
 	}
-	file, err := f.list.open()
+	file, err := openInput(f.list.path)
 	if err != nil {
 		return nil, err
 	}

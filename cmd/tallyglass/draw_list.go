@@ -116,13 +116,6 @@ func flagsFor(a importer.Answers) string {
 	return strings.Join(words, " ")
 }
 
-func (f *listFlags) open() (*os.File, error) {
-	if f.path == "-" {
-		return os.Stdin, nil
-	}
-	return os.Open(f.path)
-}
-
 // source reads a file as far as it takes to see that it is too large to import.
 func (f *listFlags) source(file *os.File) (source importer.Source, err error) {
 	source.Name = f.path
@@ -144,7 +137,7 @@ func (f *listFlags) bound(plan *draw.Plan, layout draw.Layout) (*draw.List, *imp
 	if f.path == "" {
 		return nil, nil, nil // package draw says so if the plan cannot do without it
 	}
-	file, err := f.open()
+	file, err := openInput(f.path)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -44,12 +44,8 @@ func (f *commitFlags) chooseMethod() error {
 	for _, extra := range f.extensions {
 		f.rules.Extensions = append(f.rules.Extensions, uint64(extra))
 	}
-	for _, text := range f.drums {
-		drum, err := drumFlag(text)
-		if err != nil {
-			return err
-		}
-		f.rules.Method, f.rules.Drums = draw.Drums, append(f.rules.Drums, drum)
+	if err := addDrums(&f.rules, f.drums); err != nil {
+		return err
 	}
 	if f.rules.Method == draw.Integers {
 		f.rules.Range = &f.span
@@ -112,6 +108,18 @@ func checkGame(rules draw.Rules) error {
 const withReplacement = " with replacement"
 
 var drumText = regexp.MustCompile(`^(\d+) ?of ?(?:(-?\d+)\.\.)?(-?\d+)(` + withReplacement + `)?$`)
+
+// addDrums makes the rules those of drums, if --drum names any.
+func addDrums(rules *draw.Rules, texts []string) error {
+	for _, text := range texts {
+		drum, err := drumFlag(text)
+		if err != nil {
+			return err
+		}
+		rules.Method, rules.Drums = draw.Drums, append(rules.Drums, drum)
+	}
+	return nil
+}
 
 func drumFlag(text string) (drum draw.Drum, err error) {
 	parts := drumText.FindStringSubmatch(text)

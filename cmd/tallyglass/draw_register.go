@@ -146,15 +146,22 @@ func (f *commitFlags) announce(
 	if err != nil {
 		return id, at, err
 	}
-	var stamp *beacon.Stamp
-	start := time.Now()
-	showProgress(stderr, func() { stamp, err = c.Register(ctx, announcement.Claim) }, func() string {
-		return fmt.Sprintf("Waiting for a block to announce the ID: %v so far.", time.Since(start).Round(time.Second))
-	})
+	stamp, err := awaitStamp(ctx, c, announcement.Claim, "announce the ID", stderr)
 	if err == nil {
 		at, err = announcement.Check(c.Chain(), stamp)
 	}
 	return announcement.Draw, at, err
+}
+
+// awaitStamp sends a claim, and meanwhile says what a block is to do with it.
+func awaitStamp(
+	ctx context.Context, c *client.Client, claim []byte, deed string, stderr io.Writer,
+) (stamp *beacon.Stamp, err error) {
+	start := time.Now()
+	showProgress(stderr, func() { stamp, err = c.Register(ctx, claim) }, func() string {
+		return fmt.Sprintf("Waiting for a block to %s: %v so far.", deed, time.Since(start).Round(time.Second))
+	})
+	return stamp, err
 }
 
 // terms reads the flags that an ID fixes. closes is the closing time if they name none.

@@ -17,6 +17,7 @@ import (
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/draw/importer"
 	"tallyglass.example/tallyglass/internal/calls"
+	"tallyglass.example/tallyglass/internal/history"
 )
 
 type drawVerifyFlags struct {
@@ -112,7 +113,7 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 		return nil, nil, errNoList
 	case errors.Is(err, draw.ErrUnboundList):
 		return nil, nil, invalid{errNoEntrants}
-	case refused(err):
+	case history.IsLie(err):
 		return nil, nil, invalid{fmt.Errorf("%s: %w", path, err)}
 	case err != nil && !isUnproven:
 		return nil, nil, err

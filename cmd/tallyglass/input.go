@@ -98,15 +98,22 @@ func serversFlag(flag string, urls []string) (servers []*upstream.Server, err er
 	return servers, nil
 }
 
+// openInput opens a file, or standard input for "-".
+func openInput(path string) (*os.File, error) {
+	if path == "-" {
+		return os.Stdin, nil
+	}
+	return os.Open(path)
+}
+
 // readDocument reads a JSON document from a file, or from standard input for "-".
-func readDocument(path string) (_ []byte, err error) {
+func readDocument(path string) ([]byte, error) {
 	const limit = 512 << 20 // the shares of the largest committee fit
-	in := os.Stdin
-	if path != "-" {
-		in, err = os.Open(path)
-		if err != nil {
-			return nil, err
-		}
+	in, err := openInput(path)
+	if err != nil {
+		return nil, err
+	}
+	if in != os.Stdin { // which a command line may name twice
 		defer in.Close()
 	}
 	data, err := io.ReadAll(io.LimitReader(in, limit))

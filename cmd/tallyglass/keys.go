@@ -26,8 +26,6 @@ func keysCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "keys",
 		Short: "Back up, check and restore a member's keys",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	destroy := onKeys(destroyBackups, &cobra.Command{
 		Use:   "destroy [--new-backup FILE] OLD...",
@@ -65,7 +63,7 @@ record. It is not encrypted, so put it on an encrypted disk, and take that offli
 		Short: "Check that a backup is sound, and holds all the member's keys",
 		Args:  oneFile("backup"),
 	}), restore)
-	return cmd
+	return withSubcommandsOnly(cmd)
 }
 
 // keysResult says what was done, and to which files.

@@ -10,6 +10,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/secrecy"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/lock"
@@ -139,7 +140,7 @@ Exit status 1 means that the file is refused; 2, that it could not be tried.`,
 		if err != nil {
 			return err
 		}
-		if err := header.Check(beacon.Hash(chain), round, label); refused(err) || errors.Is(err, beacon.ErrWrongChain) {
+		if err := header.Check(beacon.Hash(chain), round, label); history.IsLie(err) || errors.Is(err, beacon.ErrWrongChain) {
 			return fileVerdict(args[0], err)
 		} else if err != nil {
 			return err

@@ -23,6 +23,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/ops/change"
 	"tallyglass.example/tallyglass/internal/spec"
 )
@@ -35,16 +36,11 @@ func (e invalid) Unwrap() error { return e.error }
 // pending marks a draw that is not shown to be registered, for exit status 3.
 type pending struct{ error }
 
-// refused reports whether a verifier found fault with a document.
-func refused(err error) bool {
-	return errors.Is(err, spec.ErrInvalid) || errors.Is(err, spec.ErrMalformed) || errors.Is(err, spec.ErrConflict)
-}
-
-// verdict marks such an error for exit status 1, and leaves any other as it is.
+// verdict marks the fault that a verifier found with a document for exit status 1, and leaves any other as it is.
 func verdict(err error) error {
 	if errors.Is(err, spec.ErrConflict) {
 		return invalid{fmt.Errorf("%w; ask the beacon's operators which is the true one", err)}
-	} else if refused(err) {
+	} else if history.IsLie(err) {
 		return invalid{err}
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/fetch"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -168,7 +169,7 @@ func explainRestore(fetcher *fetch.Fetcher, err error) error {
 		member = "the member lacks recent blocks, and needs them from another member or mirror"
 	}
 	explained := fmt.Errorf("still missing: %s; %s; %s", cmp.Or(fetcher.Lacking(), "nothing known"), why, member)
-	if refused(err) {
+	if history.IsLie(err) {
 		return invalid{explained}
 	}
 	return explained

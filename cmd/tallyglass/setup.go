@@ -23,11 +23,9 @@ func setupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "setup",
 		Short: "Prepare this machine for a member or a mirror, or change its settings",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(setupMemberCommand(), setupMirrorCommand(), setupKeeperCommand())
-	return cmd
+	return withSubcommandsOnly(cmd)
 }
 
 const setupHelp = `Make the %[1]s's user, folders, settings and systemd unit. It starts nothing. Run it as root.

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
 )
@@ -86,12 +85,7 @@ func (f *ticketFlags) printBriefly(w io.Writer, a *draw.Answer) error {
 
 // registerParts sends a claim, and fails unless it is the one that counts for its ID.
 func registerParts(ctx context.Context, c *client.Client, claim []byte, stderr io.Writer) (*draw.Parts, error) {
-	var stamp *beacon.Stamp
-	var err error
-	start := time.Now()
-	showProgress(stderr, func() { stamp, err = c.Register(ctx, claim) }, func() string {
-		return fmt.Sprintf("Waiting for a block to register it: %v so far.", time.Since(start).Round(time.Second))
-	})
+	stamp, err := awaitStamp(ctx, c, claim, "register it", stderr)
 	switch {
 	case ctx.Err() != nil:
 		return nil, errors.New("interrupted; it may yet be registered, so run the same command again")

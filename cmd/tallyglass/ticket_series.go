@@ -56,13 +56,9 @@ func (f *seriesFlags) readTerms() (err error) {
 	if len(f.drums) == 0 || f.every == "" || f.terms.Parts == 0 {
 		return errors.New("a series needs --drum, --every and --draws")
 	}
-	f.terms.Method, f.terms.Name = draw.Drums, rand.Text() // or two files could hold one series
-	for _, text := range f.drums {
-		drum, err := drumFlag(text)
-		if err != nil {
-			return err
-		}
-		f.terms.Drums = append(f.terms.Drums, drum)
+	f.terms.Name = rand.Text() // or two files could hold one series
+	if err := addDrums(&f.terms.Rules, f.drums); err != nil {
+		return err
 	}
 	f.terms.Every, err = draw.ParseDelay(f.every)
 	if err != nil {

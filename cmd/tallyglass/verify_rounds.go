@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"runtime"
 	"slices"
 
@@ -28,15 +27,12 @@ type savedRounds struct {
 }
 
 // verify takes one transcript, or any number of rounds and of arrays of rounds.
-func (s *savedRounds) verify(path string) (err error) {
-	in := os.Stdin
-	if path != "-" {
-		in, err = os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer in.Close()
+func (s *savedRounds) verify(path string) error {
+	in, err := openInput(path)
+	if err != nil {
+		return err
 	}
+	defer in.Close()
 	var fault error // which is of an earlier entry than the one that was last read
 	err = eachJSONIn(in, path, func(value json.RawMessage) error {
 		fault = s.add(value)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -90,7 +91,7 @@ func ask[T any](ctx context.Context, r Remote, get func(context.Context, *upstre
 	}
 	fetch := func(ctx context.Context, s *upstream.Server) (answer, error) {
 		value, err := get(ctx, s)
-		if isRefused(err) {
+		if history.IsLie(err) {
 			return answer{value, err}, nil
 		}
 		return answer{value: value}, err
@@ -125,7 +126,7 @@ func Retrying[T any](ctx context.Context, servers []*upstream.Server, quick *ato
 func isTransient(err error) bool {
 	refusal, refused := errors.AsType[*upstream.Refusal](err)
 	if !refused {
-		return !isRefused(err)
+		return !history.IsLie(err)
 	}
 	return refusal.Status >= 500
 }
@@ -134,15 +135,11 @@ func isTransient(err error) bool {
 func (r Remote) Lineage(ctx context.Context) error {
 	return upstream.Each(ctx, len(r.Servers), func(i int) error {
 		s := r.Servers[i]
-		if err := s.Lineage(ctx, r.Chain, r.Chain.ExtendBy); isRefused(err) || errors.Is(err, upstream.ErrExport) {
+		if err := s.Lineage(ctx, r.Chain, r.Chain.ExtendBy); history.IsLie(err) || errors.Is(err, upstream.ErrExport) {
 			return fmt.Errorf("%s: %w", s.URL, err)
 		}
 		return nil
 	})
-}
-
-func isRefused(err error) bool {
-	return errors.Is(err, spec.ErrMalformed) || errors.Is(err, spec.ErrInvalid) || errors.Is(err, spec.ErrConflict)
 }
 
 func (r Remote) Newest(ctx context.Context) (uint64, error) {

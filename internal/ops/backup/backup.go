@@ -78,12 +78,6 @@ func Held(dir string) (Seeds, error) {
 	return seeds, err
 }
 
-// Read reads and checks the keys in a backup. It refuses an archive of key folders that differ.
-func Read(file string) (Seeds, error) {
-	saved, err := read(file)
-	return saved.seeds, err
-}
-
 type contents struct {
 	seeds Seeds
 	label string
@@ -91,6 +85,7 @@ type contents struct {
 	strays []string
 }
 
+// read reads and checks the keys in a backup. It refuses an archive of key folders that differ.
 func read(file string) (contents, error) {
 	data, err := keyfolder.ReadFile(file)
 	if err != nil {

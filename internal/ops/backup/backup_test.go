@@ -136,7 +136,7 @@ func TestARestoreBringsBackKeysAndNeverARecord(t *testing.T) {
 			chaintest.Must(lock.TryLock())
 			defer lock.Close()
 		}
-		_, err := Restore(chaintest.Must(Read("all.tar")), "keys")
+		_, err := Restore(chaintest.Must(read("all.tar")).seeds, "keys")
 		if (err == nil) != c.done || exists("keys/signing.record") != c.hasRecord {
 			t.Errorf("%+v gave %v", c, err)
 		}
@@ -158,7 +158,8 @@ func FuzzABackupLeadsNowhereButIntoTheKeyFolder(f *testing.F) {
 	f.Add(chaintest.Must(os.ReadFile(file)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		os.WriteFile(file, data, 0o600)
-		seeds, _ := Read(file)
+		saved, _ := read(file)
+		seeds := saved.seeds
 		for folder := range seeds {
 			if !filepath.IsLocal(folder) || (folder != "." && filepath.Dir(folder) != "renewed") {
 				t.Errorf("keys would go to %q", folder)

@@ -34,7 +34,8 @@ func (m Member) label(seeds Seeds) string {
 // by a handover that the member's chain lacks.
 var ErrNoSeat = errors.New("it names no chain, and its keys are not known to have had a seat on this one")
 
-// ReadOwn is [Read], but refuses a backup unless it is sure to be of the member's chain, if that has begun.
+// ReadOwn reads and checks the keys in a backup, and refuses it unless it is sure to be of the member's chain,
+// if that has begun.
 // With [ErrNoSeat], it returns the keys too.
 func (m Member) ReadOwn(file string) (Seeds, error) {
 	saved, err := read(file)
