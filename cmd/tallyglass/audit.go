@@ -21,15 +21,12 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/version"
-	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 type auditFlags struct {
-	chain, genesis, dir, depth string
-	urls                       []string
-	pinned                     bool // --chain was given, even if empty
-	afresh                     bool
-	rangeFlags
+	sourceFlags
+	dir, depth string
+	afresh     bool
 }
 
 // depths are in the order of audit.Depth.
@@ -57,8 +54,9 @@ Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be
 			f.pinned = cmd.Flags().Changed("chain")
 			err := f.run(cmd)
 			if errors.Is(err, store.ErrDamaged) {
-				return invalid{fmt.Errorf("%w; if the folder is your own, start its member or mirror, which repairs it; "+
-					"if not, run restore and then audit it again", err)}
+				return invalid(fmt.Errorf("%w; if the folder is your own, start its member or mirror, which repairs it; "+
+					"if not, run restore and then audit it again", err))
+
 			} else if err != nil && cmd.Context().Err() != nil {
 				return errors.New("interrupted; run the same command again to go on")
 			} else if errors.Is(err, audit.ErrNotKept) {
@@ -76,11 +74,6 @@ Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be
 	flags.StringVar(&f.depth, "depth", "shares", "how deep: proofs, transcripts or shares")
 	flags.BoolVar(&f.afresh, "afresh", false, "begin again, whatever an interrupted run has verified")
 	return cmd
-}
-
-func (f *auditFlags) addSourceFlags(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
-	cmd.Flags().StringSliceVar(&f.urls, "url", nil, "a server's `URL`; more are asked for what it lacks")
 }
 
 func (f *auditFlags) run(cmd *cobra.Command) (err error) {
@@ -139,7 +132,7 @@ func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 	a.Bookmark = f.bookmark(a)
 	a.Progress = logProgress(a)
 	err = verdict(run(a, ctx))
-	if err == nil || errors.As(err, new(invalid)) {
+	if err == nil || isInvalid(err) {
 		a.Bookmark.Remove()
 	}
 	if err != nil {
@@ -190,26 +183,6 @@ func logProgress(a audit.Audit) func(round uint64) {
 			})
 		}
 	}
-}
-
-func (f *auditFlags) server(ctx context.Context) (audit.Remote, error) {
-	servers, err := serversFlag("--url", f.urls)
-	if err != nil {
-		return audit.Remote{}, err
-	}
-	if f.genesis != "" {
-		chain, err := trustedGenesis(f.genesis, f.chain, f.pinned)
-		return audit.NewRemote(chain, servers...), err
-	}
-	hash, err := chainFlag(f.chain)
-	if err != nil {
-		return audit.Remote{}, err
-	}
-	chain, err := upstream.Patiently(ctx, func() (*spec.Chain, error) { return upstream.FindChain(ctx, servers, hash) })
-	if err != nil {
-		return audit.Remote{}, noChainFound(err)
-	}
-	return audit.NewRemote(chain, servers...), nil
 }
 
 func (f *auditFlags) folder(whole bool) (*spec.Chain, *store.Store, error) {

@@ -18,7 +18,7 @@ minutes after the boot. The exit status is 1 if it is not synchronised by then.`
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			err := host.AwaitClock(cmd.Context(), cmd.ErrOrStderr(), host.ReadClock)
 			if errors.Is(err, host.ErrClockNotSet) {
-				return invalid{err}
+				return invalid(err)
 			} else if err != nil {
 				return err
 			}

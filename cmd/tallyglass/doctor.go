@@ -27,8 +27,9 @@ Unless you name other settings, it checks the installed ones.`,
 			}
 			if file := namedSettings(cmd); file != "" {
 				if local, err := localServers(file); err == nil && local.onlyServesReaders() && local.member.genesis == f.genesis {
-					return invalid{fmt.Errorf("no member is set up here, since %s is missing; for a mirror, run %q",
-						f.genesis, "tallyglass doctor mirror")}
+					return invalid(fmt.Errorf("no member is set up here, since %s is missing; for a mirror, run %q",
+						f.genesis, "tallyglass doctor mirror"))
+
 				}
 			}
 			findings := doctor.Member(cmd.Context(), doctor.Files{
@@ -100,7 +101,7 @@ func diagnose(cmd *cobra.Command, findings []doctor.Finding) error {
 	}
 	err := printResult(cmd, object{"checks": checks, "failed": failed}, w.String())
 	if failed > 0 {
-		return invalid{fmt.Errorf("%d of %d checks failed", failed, len(findings))}
+		return invalid(fmt.Errorf("%d of %d checks failed", failed, len(findings)))
 	}
 	return err
 }

@@ -64,17 +64,19 @@ func lookUp(ctx context.Context, c *client.Client, id beacon.DrawID) (*draw.Clai
 	closes, through := id.Closes().Format(beacon.TimeLayout), c.Due(stamp.Through)
 	switch {
 	case stamp.Final && stamp.Claim == nil: // so is any ID of another chain
-		err = invalid{fmt.Errorf("if its ID is for a chain that you have named, %w; its closing time was %s; "+
-			"--chains names both the beacon and its chain for draws", err, closes)}
+		err = invalid(fmt.Errorf("if its ID is for a chain that you have named, %w; its closing time was %s; "+
+			"--chains names both the beacon and its chain for draws", err, closes))
+
 	case errors.Is(err, draw.ErrVoid):
-		err = invalid{fmt.Errorf("%w; its closing time was %s", err, closes)}
+		err = invalid(fmt.Errorf("%w; its closing time was %s", err, closes))
 	case errors.Is(err, draw.ErrParts):
 		err = fmt.Errorf("%w; the ID alone has no result, and a code counts only if you had it before it closed", err)
 	case err != nil && !through.After(time.Now()):
-		err = pending{fmt.Errorf("these mirrors show no plan as of %s, and nothing later, so the draw may have been held; "+
-			"its closing time is %s; try another --url", through.Format(beacon.TimeLayout), closes)}
+		err = pending(fmt.Errorf("these mirrors show no plan as of %s, and nothing later, so the draw may have been held; "+
+			"its closing time is %s; try another --url", through.Format(beacon.TimeLayout), closes))
+
 	case err != nil:
-		err = pending{fmt.Errorf("%w, as far as these mirrors show; its closing time is %s", err, closes)}
+		err = pending(fmt.Errorf("%w, as far as these mirrors show; its closing time is %s", err, closes))
 	}
 	return claim, stamp, err
 }

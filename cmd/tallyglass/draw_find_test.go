@@ -24,7 +24,7 @@ func TestTheIDOfABatchIsNotCalledPending(t *testing.T) {
 	die := draw.Rules{Method: draw.Integers, Count: 1, Range: &draw.Range{Min: 1, Max: 6}}
 	chaintest.Must(batch.Add(die, nil, time.Now().Truncate(time.Second)))
 	chaintest.Must(c.Register(t.Context(), chaintest.Must(batch.Cut())))
-	if _, _, err := lookUp(t.Context(), c, batch.ID()); !errors.Is(err, draw.ErrParts) || errors.As(err, new(pending)) {
+	if _, _, err := lookUp(t.Context(), c, batch.ID()); !errors.Is(err, draw.ErrParts) || isPending(err) {
 		t.Errorf("%T: %v", err, err)
 	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 type ledgerFlags struct {
-	auditFlags
+	sourceFlags
 	organiser, export, receipts string
 }
 
@@ -80,8 +80,9 @@ func (f *ledgerFlags) run(cmd *cobra.Command) error {
 	end := chain.Due(chain.RoundsThrough(l.Height))
 	toExportsEnd := f.export != "" && q.To.IsZero()
 	if err == nil && !l.Final && !toExportsEnd && asked.Sub(end) > ledgerLag {
-		return pending{fmt.Errorf("the claims here end at %s, so later draws may be missing; "+
-			"ask another mirror, or bring the export up to date", end.Format(spec.TimeLayout))}
+		return pending(fmt.Errorf("the claims here end at %s, so later draws may be missing; "+
+			"ask another mirror, or bring the export up to date", end.Format(spec.TimeLayout)))
+
 	}
 	return err
 }

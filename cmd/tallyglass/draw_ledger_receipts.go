@@ -187,10 +187,11 @@ func verdictOnRows(rows []ledgerRow) error {
 		counts[row.Status]++
 	}
 	if counts[rowInvalid] > 0 {
-		return invalid{fmt.Errorf("receipts that are invalid: %d", counts[rowInvalid])}
+		return invalid(fmt.Errorf("receipts that are invalid: %d", counts[rowInvalid]))
 	} else if counts[rowUnpublished]+counts[rowUnchecked] > 0 {
-		return pending{fmt.Errorf("draws with no receipt: %d; receipts that could not be checked: %d",
-			counts[rowUnpublished], counts[rowUnchecked])}
+		return pending(fmt.Errorf("draws with no receipt: %d; receipts that could not be checked: %d",
+			counts[rowUnpublished], counts[rowUnchecked]))
+
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -32,9 +31,10 @@ func pastDraw() (honest, forged *chaintest.Network, plan *draw.Plan) {
 
 func listDraws(t *testing.T, plan *draw.Plan, args ...string) (string, error) {
 	var out strings.Builder
-	cmd := drawLedgerCommand()
+	cmd := drawCommand()
 	cmd.SetOut(&out)
 	cmd.SetErr(&out)
+	args = append([]string{"list"}, args...)
 	cmd.SetArgs(append(args, "--chain", plan.Chain.String(), "--organiser", plan.Registration.Organiser.String()))
 	err := cmd.ExecuteContext(t.Context())
 	return out.String(), err
@@ -47,7 +47,7 @@ func TestAMirrorThatIsBehindHidesNoDrawFromTheList(t *testing.T) {
 	defer stop()
 	behind, stop := apitest.Live(chaintest.New(1, 4, n.Params), 8)
 	defer stop()
-	if out, err := listDraws(t, plan, "--url", behind); !errors.As(err, new(pending)) {
+	if out, err := listDraws(t, plan, "--url", behind); !isPending(err) {
 		t.Errorf("a list that ends an hour ago gives %v:\n%s", err, out)
 	}
 	again, stop := apitest.Live(n, 60)
@@ -64,7 +64,7 @@ func TestTheListRefusesAReceiptWhoseValueStolenKeysHaveSigned(t *testing.T) {
 	defer stop()
 	folder := t.TempDir()
 	mustRunIn(t, folder, fmt.Sprintf("tallyglass export --claims --url %s --chain %v --out .", url, plan.Chain))
-	for n, want := range map[*chaintest.Network]string{honest: rowValid, forged: rowInvalid} {
+	for n, want := range map[*chaintest.Network]string{honest: "valid", forged: "invalid"} {
 		from, stop := apitest.Live(n, 125)
 		defer stop()
 		dir := t.TempDir()

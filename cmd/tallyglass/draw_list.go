@@ -163,9 +163,9 @@ func (f *listFlags) bound(plan *draw.Plan, layout draw.Layout) (*draw.List, *imp
 	case why == nil:
 		return imported, reading, nil
 	case errors.Is(why, importer.ErrCannotTell):
-		err = pending{fmt.Errorf("%s: %w; %s, with the same flags for its rows and columns", f.path, why, advice)}
+		err = pending(fmt.Errorf("%s: %w; %s, with the same flags for its rows and columns", f.path, why, advice))
 	case err != nil && !drawsNumbers(plan.Method):
-		err = invalid{fmt.Errorf("%s does not give the plan's list: %w; %s", f.path, why, advice)}
+		err = invalid(fmt.Errorf("%s does not give the plan's list: %w; %s", f.path, why, advice))
 	}
 	return list, nil, err
 }

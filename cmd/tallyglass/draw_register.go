@@ -287,14 +287,16 @@ func (f *commitFlags) send(
 		if held, _ := os.ReadFile(f.out); bytes.Equal(held, plan.JSON()) {
 			_ = os.Remove(f.out)
 		}
-		return invalid{fmt.Errorf("%w, with another list, and that one is the draw; "+
-			"if this is a different draw, give it its own --name", draw.ErrRival)}
+		return invalid(fmt.Errorf("%w, with another list, and that one is the draw; "+
+			"if this is a different draw, give it its own --name", draw.ErrRival))
+
 	} else if err != nil {
 		return verdict(fmt.Errorf("%w; refund any tickets, or announce a new ID and choose another --out", err))
 	}
 	if f.toPublish && draw.ClosedBefore(c.Chain(), stamp, lookahead, time.Since(start)) {
-		return invalid{errors.New("the chain shows that this draw had closed before it was made, so this machine's clock " +
-			"and its mirrors were behind; do not publish the ID, but set the clock, and choose another --out")}
+		return invalid(errors.New("the chain shows that this draw had closed before it was made, so this machine's clock " +
+			"and its mirrors were behind; do not publish the ID, but set the clock, and choose another --out"))
+
 	}
 	fmt.Fprintf(stderr, "Registered. The draw is round %d, due at %s.\n\n", round, c.Due(round).Format(beacon.TimeLayout))
 	return nil

@@ -17,7 +17,6 @@ import (
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/calls"
-	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
@@ -74,7 +73,7 @@ func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Write
 	if plan.Registration != nil {
 		_, stamp, err = lookUp(ctx, c, plan.ID())
 	}
-	if errors.As(err, new(pending)) {
+	if isPending(err) {
 		return fmt.Errorf(`%w; if "draw commit" did not finish, run it again`, err)
 	} else if err != nil {
 		return err
@@ -150,32 +149,4 @@ func countDown(
 		return ""
 	})
 	return round, err
-}
-
-// showProgress does some work, and meanwhile shows its status: in place on a terminal, and else once a minute.
-func showProgress(stderr io.Writer, work func(), status func() string) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		work()
-	}()
-	const clearLine, narrowest = "\r\x1b[K", 80
-	inPlace := isTerminal(stderr)
-	for {
-		text, every := status(), time.Minute
-		switch {
-		case inPlace && len(text) < narrowest: // a line that wraps cannot be written over
-			fmt.Fprint(stderr, text)
-			every = time.Second / 4
-		case text != "":
-			fmt.Fprintln(stderr, text)
-		}
-		finished := !delay.SleepUnless(done, every)
-		if inPlace {
-			fmt.Fprint(stderr, clearLine)
-		}
-		if finished {
-			return
-		}
-	}
 }

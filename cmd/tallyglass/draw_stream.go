@@ -1,14 +1,11 @@
 package main
 
 import (
-	"errors"
 	"io"
 	"math"
 
 	"github.com/spf13/cobra"
 )
-
-var errRawOnTerminal = errors.New("raw bytes would garble this terminal; send the output to a file or a program")
 
 func drawStreamCommand() *cobra.Command {
 	var f drawVerifyFlags

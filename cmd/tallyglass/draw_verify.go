@@ -108,13 +108,13 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 	unproven, isUnproven := errors.AsType[*draw.UnprovenError](err)
 	switch {
 	case errors.As(err, new(*draw.LineError)):
-		return nil, nil, invalid{fmt.Errorf("%w; so this is not the list of a valid draw", err)}
+		return nil, nil, invalid(fmt.Errorf("%w; so this is not the list of a valid draw", err))
 	case errors.Is(err, draw.ErrNeedList):
 		return nil, nil, errNoList
 	case errors.Is(err, draw.ErrUnboundList):
-		return nil, nil, invalid{errNoEntrants}
+		return nil, nil, invalid(errNoEntrants)
 	case history.IsLie(err):
-		return nil, nil, invalid{fmt.Errorf("%s: %w", path, err)}
+		return nil, nil, invalid(fmt.Errorf("%s: %w", path, err))
 	case err != nil && !isUnproven:
 		return nil, nil, err
 	case isUnproven && unproven.Claimed.Stamp != nil:
@@ -126,9 +126,10 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 	}
 	if f.reading != nil && !f.reading.IsBoundBy(r.Plan) {
 		describeReading(cmd.ErrOrStderr(), f.reading)
-		return nil, nil, pending{fmt.Errorf("%s holds the plan's list, but its other rows, columns or sheets are not "+
+		return nil, nil, pending(fmt.Errorf("%s holds the plan's list, but its other rows, columns or sheets are not "+
 			"those that the plan binds, or it is a workbook that was saved again; "+
-			"check with the plain list, or with the file as it was imported", f.list.path)}
+			"check with the plain list, or with the file as it was imported", f.list.path))
+
 	}
 	return r, list, nil
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func exportCommand() *cobra.Command {
-	var f auditFlags
+	var f sourceFlags
 	var job export.Job
 	cmd := &cobra.Command{
 		Use:   "export --url URL --chain HASH [--from WHEN] [--to WHEN] --out DIR",

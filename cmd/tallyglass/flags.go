@@ -8,10 +8,7 @@ import (
 	"github.com/spf13/pflag"
 )
 
-var (
-	integerType = regexp.MustCompile(`^u?int\d*$`)
-	octalNumber = regexp.MustCompile(`^[+-]?0[0-9_]`)
-)
+var integerType = regexp.MustCompile(`^u?int\d*$`)
 
 // checkFlags refuses a command line that pflag has read otherwise than it was
 // meant. pflag keeps only the last value of a repeated flag, and reads 0100 as 64.

@@ -37,7 +37,7 @@ and serves the chain of the settings.`,
 			if local.mirror != nil {
 				chain = local.mirror.chain
 			} else if err != nil {
-				return invalid{err}
+				return invalid(err)
 			}
 			deadline := time.Now().Add(wait)
 			url, answer, err := local.askHealth(cmd.Context(), chain)
@@ -45,7 +45,7 @@ and serves the chain of the settings.`,
 				url, answer, err = local.askHealth(cmd.Context(), chain)
 			}
 			if err != nil {
-				return invalid{fmt.Errorf("%w; see the server's log, and \"tallyglass status\"", err)}
+				return invalid(fmt.Errorf("%w; see the server's log, and \"tallyglass status\"", err))
 			}
 			return printResult(cmd, json.RawMessage(answer), fmt.Sprintf("healthy  %s  %s\n", url, answer))
 		},

@@ -8,7 +8,9 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"os/signal"
 	"strconv"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -157,3 +159,18 @@ func extendByFlag(cmd *cobra.Command, chain *spec.Chain) error {
 	}
 	return nil
 }
+
+func readLineage(chain *spec.Chain, path string) error {
+	data, err := readDocument(path)
+	if err != nil {
+		return err
+	}
+	if _, err := chain.VerifyLineage(data); err != nil {
+		return fileVerdict(path, err)
+	}
+	return nil
+}
+
+// offline lets Ctrl-C end a command at once. It has nothing to wind down, and
+// may be blocked on its input.
+func offline(*cobra.Command, []string) { signal.Reset(os.Interrupt, syscall.SIGTERM) }

@@ -132,7 +132,7 @@ func checkBackup(_ *cobra.Command, member *memberFlags, args []string) (keysResu
 	}
 	seeds, err := owner.Check(args[0])
 	if err != nil {
-		return keysResult{}, invalid{err}
+		return keysResult{}, invalid(err)
 	}
 	return keysResult{"sound", seeds.Paths(), args[0] + " holds all the keys that the member has."}, nil
 }
@@ -144,7 +144,7 @@ func restoreKeys(cmd *cobra.Command, member *memberFlags, args []string) (keysRe
 	}
 	seeds, err := readOwnBackup(cmd, member, owner, args[0])
 	if err != nil {
-		return keysResult{}, invalid{err}
+		return keysResult{}, invalid(err)
 	}
 	err = host.AsOwnerOf(member.keys, func() (err error) {
 		seeds, err = backup.Restore(seeds, member.keys)

@@ -21,7 +21,7 @@ func TestALongJobWaitsForARateLimitBeforeItHasTheGenesis(t *testing.T) {
 		w.Write(chain.Info())
 	}))
 	defer gateway.Close()
-	f := auditFlags{chain: chain.Hash().String(), urls: []string{gateway.URL}}
+	f := sourceFlags{chain: chain.Hash().String(), urls: []string{gateway.URL}}
 	if _, err := f.server(t.Context()); err != nil {
 		t.Error(err)
 	}

@@ -172,7 +172,7 @@ func checkOwnChain(cmd *cobra.Command, served spec.Hash) error {
 		own, err = l.mirror.chain, nil
 	}
 	if own != "" && !strings.EqualFold(own, served.String()) {
-		return invalid{anotherChainAt(url.Value.String(), own)}
+		return invalid(anotherChainAt(url.Value.String(), own))
 	}
 	return err
 }

@@ -23,32 +23,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/draw"
-	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/ops/change"
-	"tallyglass.example/tallyglass/internal/spec"
 )
-
-// invalid marks an error as a verdict on the input, for exit status 1.
-type invalid struct{ error }
-
-func (e invalid) Unwrap() error { return e.error }
-
-// pending marks a draw that is not shown to be registered, for exit status 3.
-type pending struct{ error }
-
-// verdict marks the fault that a verifier found with a document for exit status 1, and leaves any other as it is.
-func verdict(err error) error {
-	if errors.Is(err, spec.ErrConflict) {
-		return invalid{fmt.Errorf("%w; ask the beacon's operators which is the true one", err)}
-	} else if history.IsLie(err) {
-		return invalid{err}
-	}
-	return err
-}
-
-// offline lets Ctrl-C end a command at once. It has nothing to wind down, and
-// may be blocked on its input.
-func offline(*cobra.Command, []string) { signal.Reset(os.Interrupt, syscall.SIGTERM) }
 
 func main() {
 	outlastReaders()
@@ -63,10 +39,10 @@ func main() {
 		os.Exit(128 + int(syscall.SIGPIPE)) // as a shell reports that signal
 	}
 	fmt.Fprintln(os.Stderr, "tallyglass:", strings.Join(strings.Fields(err.Error()), " "))
-	if errors.As(err, new(invalid)) || errors.Is(err, change.ErrRefused) {
+	if isInvalid(err) || errors.Is(err, change.ErrRefused) {
 		os.Exit(1)
 	}
-	if errors.As(err, new(*draw.UnprovenError)) || errors.As(err, new(pending)) {
+	if errors.As(err, new(*draw.UnprovenError)) || isPending(err) {
 		os.Exit(3)
 	}
 	os.Exit(2)

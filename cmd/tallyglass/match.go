@@ -136,7 +136,7 @@ func matchAcceptCommand() *cobra.Command {
 		}
 		match, err := game.Accept(cmd.Context(), c, commitment, agreed)
 		if errors.Is(err, game.ErrTooLate) {
-			return invalid{err}
+			return invalid(err)
 		} else if err != nil {
 			return verdict(err)
 		}

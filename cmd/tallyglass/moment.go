@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -12,6 +13,9 @@ import (
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/spec"
 )
+
+// octalNumber matches what pflag would read in base 8.
+var octalNumber = regexp.MustCompile(`^[+-]?0[0-9_]`)
 
 // A moment is a round's number, a day of UTC, or a time with its zone. Its zero value is none.
 type moment struct {

@@ -78,7 +78,7 @@ func TestOneForgerDoesNotTurnNotYetIntoAForgery(t *testing.T) {
 	var f getFlags
 	f.chain, f.urls = network.Hash().String(), []string{forger.URL, honest}
 	_, err := f.get(t.Context(), []string{"1000"})
-	if !errors.Is(err, client.ErrNotYet) || errors.As(err, new(invalid)) {
+	if !errors.Is(err, client.ErrNotYet) || isInvalid(err) {
 		t.Errorf("got %#v", err)
 	}
 }

@@ -160,7 +160,7 @@ func explainRestore(fetcher *fetch.Fetcher, err error) error {
 	case errors.As(err, new(fetch.Incomplete)):
 		why = err.Error() + "; run it again with another --from"
 	case errors.Is(err, spec.ErrConflict):
-		return invalid{err}
+		return invalid(err)
 	default:
 		return err
 	}
@@ -170,7 +170,7 @@ func explainRestore(fetcher *fetch.Fetcher, err error) error {
 	}
 	explained := fmt.Errorf("still missing: %s; %s; %s", cmp.Or(fetcher.Lacking(), "nothing known"), why, member)
 	if history.IsLie(err) {
-		return invalid{explained}
+		return invalid(explained)
 	}
 	return explained
 }

@@ -68,7 +68,7 @@ The exit status is 1 if a check says that the member must not resume.`,
 			}
 			err = runResume(cmd, request, yes)
 			if errors.Is(err, resume.ErrRefused) {
-				return invalid{err}
+				return invalid(err)
 			}
 			return err
 		},

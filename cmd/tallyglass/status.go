@@ -53,8 +53,9 @@ no member.`,
 				report, err = server.Status(cmd.Context())
 			}
 			if refusal, ok := errors.AsType[*upstream.Refusal](err); ok && refusal.Detail == status.NoView {
-				return invalid{errors.New("this mirror reaches no member, so they are all down, the chain has ended, " +
-					"or it is cut off; ask a member")}
+				return invalid(errors.New("this mirror reaches no member, so they are all down, the chain has ended, " +
+					"or it is cut off; ask a member"))
+
 			} else if err != nil {
 				return fmt.Errorf("%w; check that --url is a member's or a mirror's API", err)
 			}
@@ -73,7 +74,7 @@ no member.`,
 				err = report.CanSpare(least)
 			}
 			if err != nil {
-				return invalid{err}
+				return invalid(err)
 			}
 			return nil
 		},

@@ -1,22 +1,17 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"regexp"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
@@ -92,44 +87,9 @@ func registerParts(ctx context.Context, c *client.Client, claim []byte, stderr i
 	case err != nil:
 		return nil, verdict(err)
 	case stamp.Claim == nil || !bytes.HasPrefix(claim, stamp.Claim):
-		return nil, invalid{errors.New("it can no longer be registered, so its tickets stay withheld")}
+		return nil, invalid(errors.New("it can no longer be registered, so its tickets stay withheld"))
 	}
 	return draw.ReadParts(c.Chain(), stamp)
-}
-
-// maxTicketSize bounds one plan or ticket. A receipt with a million integers fits.
-const maxTicketSize = 64 << 20
-
-// eachJSON calls visit with each JSON value of a file, until that fails. Windows' shells write UTF-16, which will do.
-func eachJSON(path string, visit func(json.RawMessage) error) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return eachJSONIn(file, path, visit)
-}
-
-func eachJSONIn(file io.Reader, path string, visit func(json.RawMessage) error) error {
-	decoded := transform.NewReader(bufio.NewReader(file), unicode.BOMOverride(encoding.Nop.NewDecoder()))
-	text := &io.LimitedReader{R: decoded}
-	in := json.NewDecoder(text)
-	for number := 1; ; number++ {
-		var value json.RawMessage
-		text.N = maxTicketSize
-		err := in.Decode(&value)
-		switch {
-		case err != nil && text.N == 0:
-			err = fmt.Errorf("it is longer than %d MiB", maxTicketSize>>20)
-		case err == io.EOF:
-			return nil
-		case err == nil:
-			err = visit(value)
-		}
-		if err != nil {
-			return fmt.Errorf("%s, entry %d: %w", path, number, err)
-		}
-	}
 }
 
 var (
@@ -157,7 +117,7 @@ func readTicket(path string) (t *draw.Ticket, _ error) {
 		return err
 	})
 	if err == nil && t == nil {
-		return nil, invalid{fmt.Errorf("%s has no ticket", path)}
+		return nil, invalid(fmt.Errorf("%s has no ticket", path))
 	}
 	return t, verdict(err)
 }
@@ -179,7 +139,7 @@ func ticketsFor(code draw.Code, path string) (own []*draw.Ticket, _ error) {
 		return err
 	})
 	if err == nil && own == nil {
-		return nil, invalid{fmt.Errorf("%s does not have the ticket %s", path, code)}
+		return nil, invalid(fmt.Errorf("%s does not have the ticket %s", path, code))
 	}
 	return own, verdict(err)
 }

@@ -108,7 +108,7 @@ If you get no receipt, give the signed ticket in its place, to see the result yo
 			} else if err != nil {
 				return verdict(err)
 			} else if a.Forged != "" {
-				return invalid{fmt.Errorf("%s is false: %s", f.file, a.Forged)}
+				return invalid(fmt.Errorf("%s is false: %s", f.file, a.Forged))
 			}
 			return cmp.Or(f.printAnswer(cmd.OutOrStdout(), a), verdictOnTicket(a))
 		},
@@ -187,7 +187,7 @@ func (f *ticketFindFlags) saveBundle(chain *beacon.Chain, t *draw.Ticket, round 
 	if err != nil {
 		return err
 	} else if round == nil {
-		return pending{errors.New("the ticket's round has not come, so there is no bundle yet; add --wait")}
+		return pending(errors.New("the ticket's round has not come, so there is no bundle yet; add --wait"))
 	}
 	return durable.CreateWhole(f.save, parts.Bundle([]*beacon.Round{round}), 0o644)
 }
@@ -280,16 +280,17 @@ func (f *ticketFindFlags) printAnswer(w io.Writer, a *draw.Answer) error {
 func verdictOnTicket(a *draw.Answer) error {
 	switch {
 	case a.Status == draw.Void:
-		return invalid{fmt.Errorf("the ticket is void: %s", a.Why)}
+		return invalid(fmt.Errorf("the ticket is void: %s", a.Why))
 	case a.Status == draw.Withheld:
-		return pending{fmt.Errorf("the ticket is withheld: %s", a.Why)}
+		return pending(fmt.Errorf("the ticket is withheld: %s", a.Why))
 	case a.Status == draw.Pending && a.AsOf.Before(time.Now()):
-		return pending{fmt.Errorf("these mirrors show no claim as of %s, and nothing later, so the draw may have been held",
-			a.AsOf.Format(beacon.TimeLayout))}
+		return pending(fmt.Errorf("these mirrors show no claim as of %s, and nothing later, so the draw may have been held",
+			a.AsOf.Format(beacon.TimeLayout)))
+
 	case a.Status == draw.Pending:
-		return pending{errors.New("the ticket is not registered yet, as far as these mirrors show")}
+		return pending(errors.New("the ticket is not registered yet, as far as these mirrors show"))
 	case !a.Proved:
-		return pending{errors.New("its batch is registered, and its organiser still owes the path that shows it there")}
+		return pending(errors.New("its batch is registered, and its organiser still owes the path that shows it there"))
 	}
 	return nil
 }

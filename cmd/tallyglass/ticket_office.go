@@ -139,7 +139,7 @@ func (f *ticketCheckFlags) check(ctx context.Context, path string, stdout io.Wri
 		_, err = fmt.Fprintln(stdout, strings.Join(append([]string{counts}, r.Faults...), "\nfault    "))
 	}
 	if len(r.Faults) > 0 {
-		return invalid{fmt.Errorf("%d of its batches can give no receipts", len(r.Faults))}
+		return invalid(fmt.Errorf("%d of its batches can give no receipts", len(r.Faults)))
 	}
 	return err
 }

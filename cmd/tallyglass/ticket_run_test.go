@@ -33,7 +33,7 @@ func TestABatchThatWasCopiedInPartIsNotRegistered(t *testing.T) {
 	run := func(draws int) error {
 		var file bytes.Buffer
 		batch.First(draws).Save(&file, 0)
-		write(batchFile, file.Bytes())
+		write("batch.jsonl", file.Bytes())
 		cmd := rootCommand()
 		cmd.SetArgs([]string{"ticket", "run", "--url", url, "--chain", network.Hash().String(), "--key", filepath.Join(dir, "key"), dir})
 		cmd.SetOut(io.Discard)
@@ -45,12 +45,12 @@ func TestABatchThatWasCopiedInPartIsNotRegistered(t *testing.T) {
 		if err := run(2); err == nil || !strings.Contains(err.Error(), "--plans") {
 			t.Fatalf("a short copy: %v", err)
 		}
-		write(ticketsFile, tickets)
+		write("tickets.jsonl", tickets)
 	}
 	for range 2 { // once it is registered, it needs no tickets
 		if err := run(3); err != nil {
 			t.Fatalf("the whole batch: %v", err)
 		}
-		os.Remove(filepath.Join(dir, ticketsFile))
+		os.Remove(filepath.Join(dir, "tickets.jsonl"))
 	}
 }

@@ -213,9 +213,9 @@ func (f *ticketAuditFlags) audit(ctx context.Context, path string, stdout io.Wri
 		err = describeNumbers(stdout, n)
 	}
 	if len(n.Gaps)+len(n.Twice)+len(n.Faults) > 0 {
-		return invalid{errors.New("the office does not account for all of its numbers")}
+		return invalid(errors.New("the office does not account for all of its numbers"))
 	} else if len(n.Unsold) > 0 {
-		return pending{errors.New("it has no gap, but nothing proves that its unsold numbers got no postmark")}
+		return pending(errors.New("it has no gap, but nothing proves that its unsold numbers got no postmark"))
 	}
 	return err
 }

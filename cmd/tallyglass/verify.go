@@ -177,22 +177,3 @@ func (f *verifyFlags) trustedHash() (spec.Hash, error) {
 	}
 	return chain.Hash(), nil
 }
-
-func readLineage(chain *spec.Chain, path string) error {
-	data, err := readDocument(path)
-	if err != nil {
-		return err
-	}
-	if _, err := chain.VerifyLineage(data); err != nil {
-		return fileVerdict(path, err)
-	}
-	return nil
-}
-
-// fileVerdict tells a file that is false from one that cannot be judged yet.
-func fileVerdict(path string, err error) error {
-	if errors.Is(err, spec.ErrUnknownCommittee) {
-		return fmt.Errorf("%s: %w; give --lineage what \"tallyglass get --lineage\" prints", path, err)
-	}
-	return invalid{fmt.Errorf("%s: %w", path, err)}
-}

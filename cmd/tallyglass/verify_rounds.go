@@ -41,7 +41,7 @@ func (s *savedRounds) verify(path string) error {
 	if errors.As(err, new(*fs.PathError)) {
 		return err
 	} else if err != nil && fault == nil {
-		return invalid{err}
+		return invalid(err)
 	} else if err == nil {
 		fault = s.end()
 	}
