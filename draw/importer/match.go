@@ -103,7 +103,7 @@ func mayBeBound(stated, usual *search) bool {
 	return false
 }
 
-// rareEncodings are those of the Encoding Standard that garble only the accents of a file in UTF-8, but for Windows-1252.
+// rareEncodings are the others of the Encoding Standard that garble only the accents of a file in UTF-8.
 var rareEncodings = strings.Fields(`
 	macintosh windows-1250 windows-1251 windows-1253 windows-1254 windows-1255 windows-1256 windows-1257
 	windows-1258 windows-874 iso-8859-2 iso-8859-3 iso-8859-4 iso-8859-5 iso-8859-6 iso-8859-7 iso-8859-8
