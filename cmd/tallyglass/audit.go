@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/ops/audit"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -24,7 +25,7 @@ import (
 )
 
 type auditFlags struct {
-	sourceFlags
+	cli.SourceFlags
 	dir, depth string
 	afresh     bool
 }
@@ -51,10 +52,10 @@ place in your cache folder, and forgets it at a verdict.
 Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be made.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			f.pinned = cmd.Flags().Changed("chain")
+			f.Pinned = cmd.Flags().Changed("chain")
 			err := f.run(cmd)
 			if errors.Is(err, store.ErrDamaged) {
-				return invalid(fmt.Errorf("%w; if the folder is your own, start its member or mirror, which repairs it; "+
+				return cli.Invalid(fmt.Errorf("%w; if the folder is your own, start its member or mirror, which repairs it; "+
 					"if not, run restore and then audit it again", err))
 
 			} else if err != nil && cmd.Context().Err() != nil {
@@ -65,12 +66,12 @@ Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be
 			return err
 		},
 	}
-	f.addSourceFlags(cmd)
-	f.addRangeFlags(cmd, "1", "the newest")
-	addJSONFlag(cmd)
+	f.AddSourceFlags(cmd)
+	f.AddRangeFlags(cmd, "1", "the newest")
+	cli.AddJSONFlag(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.dir, "dir", "", "a member's or mirror's data `FOLDER`")
-	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE` (default: the server's, or the mirror's in --dir)")
+	flags.StringVar(&f.Genesis, "genesis", "", "the genesis `FILE` (default: the server's, or the mirror's in --dir)")
 	flags.StringVar(&f.depth, "depth", "shares", "how deep: proofs, transcripts or shares")
 	flags.BoolVar(&f.afresh, "afresh", false, "begin again, whatever an interrupted run has verified")
 	return cmd
@@ -79,18 +80,18 @@ Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be
 func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 	ctx := cmd.Context()
 	a := audit.Audit{Depth: audit.Depth(slices.Index(depths, f.depth)), Signers: new(audit.Signers)}
-	run, scope := audit.Audit.Run, newReport(12)
-	whole := f.dir != "" && f.from.round <= 1 && f.to.round == 0 && !f.from.isTime() && !f.to.isTime()
+	run, scope := audit.Audit.Run, cli.NewReport(12)
+	whole := f.dir != "" && f.From.Round <= 1 && f.To.Round == 0 && !f.From.IsTime() && !f.To.IsTime()
 	switch {
 	case a.Depth < 0:
 		return fmt.Errorf("--depth is proofs, transcripts or shares, not %q", f.depth)
-	case (f.dir == "") == (len(f.urls) == 0):
+	case (f.dir == "") == (len(f.URLs) == 0):
 		return errors.New("name either a server with --url or a data folder with --dir")
 	case f.dir == "":
 		var remote audit.Remote
-		remote, err = f.server(ctx)
+		remote, err = f.Server(ctx)
 		if err == nil {
-			err = verdict(remote.Lineage(ctx))
+			err = cli.Verdict(remote.Lineage(ctx))
 		}
 		a.Chain, a.Source = remote.Chain, remote
 	default:
@@ -104,18 +105,18 @@ func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 		if whole {
 			var tips [][]spec.Epoch
 			tips, err = s.Survey(ctx)
-			err = verdict(err)
+			err = cli.Verdict(err)
 			run = func(a audit.Audit, ctx context.Context) error { return a.RunWhole(ctx, s.Head().Sealed, tips) }
-			scope.values["whole_folder_through_block"] = s.Head().Certified
-			scope.say("folder", "all of it, through block %d", s.Head().Certified)
+			scope.Values["whole_folder_through_block"] = s.Head().Certified
+			scope.Say("folder", "all of it, through block %d", s.Head().Certified)
 		} else {
-			scope.addUnchecked("the rest of the folder; leave out --from and --to before you let a server use it")
+			scope.AddUnchecked("the rest of the folder; leave out --from and --to before you let a server use it")
 		}
 	}
 	if err != nil {
 		return err
 	}
-	a.First, a.Last, err = f.rounds(a.Chain)
+	a.First, a.Last, err = f.Rounds(a.Chain)
 	if err != nil {
 		return err
 	}
@@ -123,32 +124,32 @@ func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 	if a.Last == 0 {
 		a.Last, err = a.Source.Newest(ctx)
 		if err != nil {
-			return verdict(fmt.Errorf("the newest round: %w", err))
+			return cli.Verdict(fmt.Errorf("the newest round: %w", err))
 		}
 	}
 	if a.First > a.Last {
-		return errNoRounds(a.First, a.Last)
+		return cli.ErrNoRounds(a.First, a.Last)
 	}
 	a.Bookmark = f.bookmark(a)
 	a.Progress = logProgress(a)
-	err = verdict(run(a, ctx))
-	if err == nil || isInvalid(err) {
+	err = cli.Verdict(run(a, ctx))
+	if err == nil || cli.IsInvalid(err) {
 		a.Bookmark.Remove()
 	}
 	if err != nil {
 		return err
 	} else if through := a.Bookmark.Resumed; through > 0 {
-		scope.values["resumed_after"] = through
-		scope.say("resumed", "after round %d, where an earlier run stopped", through)
+		scope.Values["resumed_after"] = through
+		scope.Say("resumed", "after round %d, where an earlier run stopped", through)
 	}
-	r := newReport(12)
-	r.addRounds("valid", a.Chain, a.First, a.Last)
-	r.addChain(a.Chain)
-	r.addSigners(a.Signers.List())
-	r.add("depth", f.depth)
-	maps.Copy(r.values, scope.values)
+	r := cli.NewReport(12)
+	r.AddRounds("valid", a.Chain, a.First, a.Last)
+	r.AddChain(a.Chain)
+	r.AddSigners(a.Signers.List())
+	r.Add("depth", f.depth)
+	maps.Copy(r.Values, scope.Values)
 	r.WriteString(scope.String())
-	return r.print(cmd)
+	return r.Print(cmd)
 }
 
 // bookmark is shared only by the runs of one audit, by one release. Without a cache folder it has no path.
@@ -162,7 +163,7 @@ func (f *auditFlags) bookmark(a audit.Audit) *audit.Bookmark {
 		dir = ""
 	}
 	job := fmt.Appendf(nil, "%q %v %q %q %d %d %q",
-		version.String(), a.Chain.Hash(), f.urls, dir, a.Depth, a.First, f.to.text)
+		version.String(), a.Chain.Hash(), f.URLs, dir, a.Depth, a.First, f.To.Text)
 	mark := &audit.Bookmark{Path: filepath.Join(cache, "tallyglass", "audits", fmt.Sprintf("%x", sha256.Sum256(job)))}
 	if f.afresh {
 		mark.Remove()
@@ -202,14 +203,14 @@ func (f *auditFlags) folder(whole bool) (*spec.Chain, *store.Store, error) {
 		return nil, nil, err
 	}
 	// A genesis from the folder under audit is believed only by its hash.
-	path := cmp.Or(f.genesis, filepath.Join(f.dir, "genesis.json"))
-	if _, err := os.Stat(path); err != nil && f.genesis == "" {
+	path := cmp.Or(f.Genesis, filepath.Join(f.dir, "genesis.json"))
+	if _, err := os.Stat(path); err != nil && f.Genesis == "" {
 		return nil, nil, fmt.Errorf("%s holds no genesis; check --dir, or name one with --genesis", f.dir)
 	}
-	chain, err := trustedGenesis(path, f.chain, f.pinned || f.genesis == "")
+	chain, err := cli.TrustedGenesis(path, f.Chain, f.Pinned || f.Genesis == "")
 	if err != nil {
 		return nil, nil, err
 	}
 	s, err := store.Inspect(filepath.Join(f.dir, "store"), chain, slog.New(slog.DiscardHandler))
-	return chain, s, verdict(err)
+	return chain, s, cli.Verdict(err)
 }

@@ -14,6 +14,8 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/calls"
+	"tallyglass.example/tallyglass/internal/cli"
+	"tallyglass.example/tallyglass/internal/cli/draws"
 	"tallyglass.example/tallyglass/internal/mirror"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
@@ -50,7 +52,7 @@ func (f *callFlags) listen() (net.Listener, error) {
 // serve asks the relay's own mirrors, and not the relay, since a draw needs over half of them to confirm its block.
 // Until it has the chain, calls wait in the listener's queue.
 func (f *callFlags) serve(ctx context.Context, l net.Listener, relay mirror.Config, urls []string, pin string) error {
-	options := []client.Option{logFaults(isUnconfirmed, "a call is waiting for confirmations")}
+	options := []client.Option{cli.LogFaults(cli.IsUnconfirmed, "a call is waiting for confirmations")}
 	if pin != "" {
 		options = append(options, client.WithPinned(pin))
 	}
@@ -71,7 +73,7 @@ func (f *callFlags) answer(ctx context.Context, l net.Listener, c *client.Client
 	if f.office == "" {
 		return calls.New(c, nil, nil).Serve(ctx, l)
 	}
-	organiser, office, err := openOffice(ctx, c, f.office, os.Stderr)
+	organiser, office, err := draws.OpenOffice(ctx, c, f.office, os.Stderr)
 	if err != nil {
 		return err
 	}

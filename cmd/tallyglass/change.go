@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/change"
@@ -68,7 +69,7 @@ func (f *beaconFlags) ask(cmd *cobra.Command, needsKeys bool) (*change.Beacon, e
 func (f *beaconFlags) askAbout(cmd *cobra.Command, paths []string) (*change.Beacon, spec.Changes, error) {
 	collected, err := change.Collect(paths)
 	if err != nil {
-		return nil, spec.Changes{}, verdict(err)
+		return nil, spec.Changes{}, cli.Verdict(err)
 	}
 	b, err := f.ask(cmd, collected.Motion == nil)
 	return b, collected.Changes, err
@@ -124,10 +125,11 @@ a lost one, give --name, and a mirror's --url.`,
 			text := fmt.Sprintf("%sBack up %s, and keep it secret.\n"+
 				"Take %s to the offline machine, for \"tallyglass sign\", and compare the fingerprint there.\n",
 				described, keyfolder.SeedPath(folder), out)
-			return printResult(cmd, object{"change": described, "file": out, "secret_file": keyfolder.SeedPath(folder)}, text)
+			value := cli.Object{"change": described, "file": out, "secret_file": keyfolder.SeedPath(folder)}
+			return cli.PrintResult(cmd, value, text)
 		},
 	}
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	f.addFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&out, "out", "renewal.json", "the `FILE` to write")
@@ -164,7 +166,7 @@ may do several things. Only one is carried at a time, and that ends all other dr
 		Example: `  tallyglass motion --config /etc/tallyglass/tallyglass.toml --add erin.json --remove bob
   tallyglass motion --genesis genesis.json --url https://mirror.example.org --lookahead 12m`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return verdict(f.run(cmd)) },
+		RunE: func(cmd *cobra.Command, _ []string) error { return cli.Verdict(f.run(cmd)) },
 	}
 	f.addFlags(cmd)
 	f.addForce(cmd)
@@ -177,7 +179,7 @@ may do several things. Only one is carried at a time, and that ends all other dr
 	flags.DurationVar(&f.Timeout, "timeout", 0, "set how long members wait for a proposer")
 	flags.Uint16Var(&f.days, "days", 30, "for how many `DAYS` the motion can be carried")
 	flags.StringVar(&f.out, "out", "motion.json", "the `FILE` to write")
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	cmd.MarkFlagsOneRequired("add", "remove", "take-back", "lookahead", "timeout")
 	return cmd
 }
@@ -212,7 +214,7 @@ func (f *motionFlags) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	described := change.Describe(b.Committee, draft.Changes)
-	err = printResult(cmd, object{"change": described, "file": f.out},
+	err = cli.PrintResult(cmd, cli.Object{"change": described, "file": f.out},
 		fmt.Sprintf("%sSend %s to all operators, for \"tallyglass sign\".\n", described, f.out))
 	warnOf(cmd, b, draft.Changes)
 	return err
@@ -237,20 +239,20 @@ Run it as the member's user. The exit status is 1 if the change is refused.`,
 			}
 			path, err := b.Submit(request)
 			if err != nil {
-				return verdict(err)
+				return cli.Verdict(err)
 			}
-			value, text := object{"file": path}, fmt.Sprintf("The member hands in %s whenever it runs.\n", path)
+			value, text := cli.Object{"file": path}, fmt.Sprintf("The member hands in %s whenever it runs.\n", path)
 			if !b.Stalled() {
 				value["in_force"] = b.InForce(request).UTC().Format(spec.TimeLayout)
 				text += fmt.Sprintf("The change should be in force from about %s. See \"tallyglass status\".\n",
 					b.InForce(request).Format(time.RFC3339))
 			}
-			err = printResult(cmd, value, text)
+			err = cli.PrintResult(cmd, value, text)
 			warnOf(cmd, b, request)
 			return err
 		},
 	}
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	f.addFlags(cmd)
 	f.addForce(cmd)
 	return cmd

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/sys/host"
 )
 
@@ -18,13 +19,13 @@ minutes after the boot. The exit status is 1 if it is not synchronised by then.`
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			err := host.AwaitClock(cmd.Context(), cmd.ErrOrStderr(), host.ReadClock)
 			if errors.Is(err, host.ErrClockNotSet) {
-				return invalid(err)
+				return cli.Invalid(err)
 			} else if err != nil {
 				return err
 			}
-			return printResult(cmd, map[string]bool{"synchronised": true}, "The clock is synchronised.\n")
+			return cli.PrintResult(cmd, map[string]bool{"synchronised": true}, "The clock is synchronised.\n")
 		},
 	}
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/ops/change"
 	"tallyglass.example/tallyglass/internal/ops/doctor"
 )
@@ -27,7 +28,7 @@ Unless you name other settings, it checks the installed ones.`,
 			}
 			if file := namedSettings(cmd); file != "" {
 				if local, err := localServers(file); err == nil && local.onlyServesReaders() && local.member.genesis == f.genesis {
-					return invalid(fmt.Errorf("no member is set up here, since %s is missing; for a mirror, run %q",
+					return cli.Invalid(fmt.Errorf("no member is set up here, since %s is missing; for a mirror, run %q",
 						f.genesis, "tallyglass doctor mirror"))
 
 				}
@@ -43,7 +44,7 @@ Unless you name other settings, it checks the installed ones.`,
 		},
 	}
 	f.addFlags(cmd)
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 
 	var m mirrorFlags
 	mirror := &cobra.Command{
@@ -59,7 +60,7 @@ Unless you name other settings, it checks the installed ones.`,
 		},
 	}
 	m.addFlags(mirror)
-	addJSONFlag(mirror)
+	cli.AddJSONFlag(mirror)
 	cmd.AddCommand(mirror, doctorKeeperCommand(), doctorChangeCommand())
 	return cmd
 }
@@ -79,29 +80,29 @@ any number of signed copies. The exit status is 1 if a check fails.`,
 				return err
 			}
 			results := b.Review(request)
-			if results[0].Err == nil && !wantsJSON(cmd) {
+			if results[0].Err == nil && !cli.WantsJSON(cmd) {
 				fmt.Fprintln(cmd.OutOrStdout(), change.Describe(b.Committee, request))
 			}
 			return diagnose(cmd, doctor.Change(results))
 		},
 	}
 	f.addFlags(cmd)
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }
 
 func diagnose(cmd *cobra.Command, findings []doctor.Finding) error {
-	w, checks, failed := new(strings.Builder), []object{}, 0
+	w, checks, failed := new(strings.Builder), []cli.Object{}, 0
 	for _, f := range findings {
 		fmt.Fprintf(w, "%-4s  %-9s  %s\n", f.Grade, f.Check, f.Text)
-		checks = append(checks, object{"check": f.Check, "grade": f.Grade, "text": f.Text})
+		checks = append(checks, cli.Object{"check": f.Check, "grade": f.Grade, "text": f.Text})
 		if f.Grade == doctor.Fail {
 			failed++
 		}
 	}
-	err := printResult(cmd, object{"checks": checks, "failed": failed}, w.String())
+	err := cli.PrintResult(cmd, cli.Object{"checks": checks, "failed": failed}, w.String())
 	if failed > 0 {
-		return invalid(fmt.Errorf("%d of %d checks failed", failed, len(findings)))
+		return cli.Invalid(fmt.Errorf("%d of %d checks failed", failed, len(findings)))
 	}
 	return err
 }

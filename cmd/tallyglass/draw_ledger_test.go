@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/cli"
+	"tallyglass.example/tallyglass/internal/cli/draws"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -31,7 +33,7 @@ func pastDraw() (honest, forged *chaintest.Network, plan *draw.Plan) {
 
 func listDraws(t *testing.T, plan *draw.Plan, args ...string) (string, error) {
 	var out strings.Builder
-	cmd := drawCommand()
+	cmd := draws.Command()
 	cmd.SetOut(&out)
 	cmd.SetErr(&out)
 	args = append([]string{"list"}, args...)
@@ -47,7 +49,7 @@ func TestAMirrorThatIsBehindHidesNoDrawFromTheList(t *testing.T) {
 	defer stop()
 	behind, stop := apitest.Live(chaintest.New(1, 4, n.Params), 8)
 	defer stop()
-	if out, err := listDraws(t, plan, "--url", behind); !isPending(err) {
+	if out, err := listDraws(t, plan, "--url", behind); !cli.IsPending(err) {
 		t.Errorf("a list that ends an hour ago gives %v:\n%s", err, out)
 	}
 	again, stop := apitest.Live(n, 60)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/member/evidence"
 )
 
@@ -17,31 +18,31 @@ func evidenceCommand() *cobra.Command {
 fails the public check. Members keep such proofs in evidence/ under their --dir,
 list them in "tallyglass status", and serve them at /v1/evidence/NAME.
 If the members or their keys have ever changed, give --lineage.`,
-		Args:   oneFile("proof"),
-		PreRun: offline,
+		Args:   cli.OneFile("proof"),
+		PreRun: cli.Offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			chain, err := trustedGenesis(genesis, hash, cmd.Flags().Changed("chain"))
+			chain, err := cli.TrustedGenesis(genesis, hash, cmd.Flags().Changed("chain"))
 			if err != nil {
 				return err
 			}
-			if err := extendByFlag(cmd, chain); err != nil {
+			if err := cli.ExtendByFlag(cmd, chain); err != nil {
 				return err
 			}
-			data, err := readDocument(args[0])
+			data, err := cli.ReadDocument(args[0])
 			if err != nil {
 				return err
 			}
 			finding, err := evidence.Verify(chain, data)
 			if err != nil {
-				return verdict(err)
+				return cli.Verdict(err)
 			}
-			return printResult(cmd, object{"chain": chain.Hash(), "proved": fmt.Sprint(finding)},
+			return cli.PrintResult(cmd, cli.Object{"chain": chain.Hash(), "proved": fmt.Sprint(finding)},
 				fmt.Sprintf("proved: on chain %v, %s\n", chain.Hash(), finding))
 		},
 	}
 	cmd.Flags().StringVar(&genesis, "genesis", "", "the chain's genesis `FILE`")
 	cmd.Flags().StringVar(&hash, "chain", "", "refuse a genesis that does not have this `HASH`")
-	addLineageFlag(cmd)
-	addJSONFlag(cmd)
+	cli.AddLineageFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"tallyglass.example/tallyglass/internal/cli"
 )
 
 var integerType = regexp.MustCompile(`^u?int\d*$`)
@@ -28,7 +30,7 @@ func checkFlags(cmd *cobra.Command, commandLine []string) error {
 		if value == "" {
 			return fmt.Errorf("--%s is empty, as from a variable that is not set; give it a value, or leave it out", f.Name)
 		}
-		if integerType.MatchString(f.Value.Type()) && octalNumber.MatchString(value) {
+		if integerType.MatchString(f.Value.Type()) && cli.OctalNumber.MatchString(value) {
 			return fmt.Errorf("--%s: write the number without zeros in front, not as %s", f.Name, value)
 		}
 		return nil

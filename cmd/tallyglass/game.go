@@ -12,6 +12,7 @@ import (
 
 	"tallyglass.example/tallyglass/game"
 	"tallyglass.example/tallyglass/internal/calls"
+	"tallyglass.example/tallyglass/internal/cli"
 )
 
 func gameCommand() *cobra.Command {
@@ -106,7 +107,7 @@ type gameFlags struct {
 
 func (f *gameFlags) command(name, arguments, short string) *cobra.Command {
 	cmd := &cobra.Command{Use: name + " --url URL --chain HASH --round N --label TEXT" + arguments, Short: short}
-	f.addFlags(cmd)
+	f.AddFlags(cmd)
 	flags := cmd.Flags()
 	flags.Uint64Var(&f.number, "round", 0, "the round's number `N`")
 	flags.StringArrayVar(&f.labels, "label", nil, "the `TEXT` that tells this result from others; repeat it for more")
@@ -166,7 +167,7 @@ func (f *gameFlags) source(cmd *cobra.Command) (source game.Source, r calls.Game
 		return source, r, err
 	} else if commitment != nil {
 		r.Round, r.Match = commitment.Round(), new(commitment.ID())
-		if err := f.choose(withHash(commitment.Chain().String())); err != nil {
+		if err := f.Choose(cli.WithHash(commitment.Chain().String())); err != nil {
 			return source, r, err
 		}
 	}
@@ -179,5 +180,5 @@ func (f *gameFlags) source(cmd *cobra.Command) (source game.Source, r calls.Game
 		return game.From(round), r, nil
 	}
 	source, err = open(round)
-	return source, r, verdict(err)
+	return source, r, cli.Verdict(err)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/schedule"
@@ -30,7 +31,7 @@ Choose a start that leaves time for every member to be up some minutes before it
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			chain, addresses, err := assemble(settings, start, paths)
 			if err != nil {
-				return verdict(err)
+				return cli.Verdict(err)
 			}
 			if anyGiven(cmd, "config") && !anyGiven(cmd, "out") {
 				out = filepath.Dir(namedSettings(cmd))
@@ -50,7 +51,7 @@ Choose a start that leaves time for every member to be up some minutes before it
 		"the genesis `time`, such as 2030-01-01T12:00:00Z; round 1 is due a period later")
 	cmd.Flags().StringVar(&out, "out", ".", "the `folder` for genesis.json and peers.json, or that of --config")
 	settings.AddFlags(cmd.Flags())
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	cmd.MarkFlagRequired("start")
 	return cmd
 }
@@ -83,10 +84,10 @@ func loadCards(paths []string) (cards []keyfolder.Card, err error) {
 }
 
 func printGenesis(cmd *cobra.Command, c *spec.Chain, addresses []string, dir string) error {
-	w, members := new(strings.Builder), []object{}
+	w, members := new(strings.Builder), []cli.Object{}
 	for i, m := range c.Members {
 		fingerprint := keyfolder.Card{Address: addresses[i], Member: m}.Fingerprint()
-		members = append(members, object{"name": m.Name, "fingerprint": fingerprint, "address": addresses[i]})
+		members = append(members, cli.Object{"name": m.Name, "fingerprint": fingerprint, "address": addresses[i]})
 		fmt.Fprintf(w, "member     %s  %s  %s\n", fingerprint, m.Name, addresses[i])
 	}
 	fmt.Fprintf(w, "quorum     %d of %d, so %d may be faulty\n", c.Quorum(), c.Size(), spec.Faults(c.Size()))
@@ -97,6 +98,7 @@ func printGenesis(cmd *cobra.Command, c *spec.Chain, addresses []string, dir str
 		c.EpochsPerBlock, schedule.Of(c).Lookahead().Round(time.Second))
 	fmt.Fprintf(w, "wrote      %s and %s\n", ceremony.GenesisPath(dir), ceremony.PeersPath(dir))
 	fmt.Fprintf(w, "chain      %s\n", c.Hash())
-	return printResult(cmd, object{"chain": c.Hash(), "members": members, "quorum": c.Quorum(), "settings": c.Params,
-		"genesis_file": ceremony.GenesisPath(dir), "peers_file": ceremony.PeersPath(dir)}, w.String())
+	value := cli.Object{"chain": c.Hash(), "members": members, "quorum": c.Quorum(), "settings": c.Params,
+		"genesis_file": ceremony.GenesisPath(dir), "peers_file": ceremony.PeersPath(dir)}
+	return cli.PrintResult(cmd, value, w.String())
 }

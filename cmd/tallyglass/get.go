@@ -10,10 +10,11 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/cli"
 )
 
 type getFlags struct {
-	servers
+	cli.Servers
 	wait, transcript, shares, info, lineage bool
 }
 
@@ -39,23 +40,23 @@ Exit status 1 means that the only answers were forged; 2, that there were none.`
 			return err
 		},
 	}
-	f.addFlags(cmd)
+	f.AddFlags(cmd)
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait for ROUND if it does not exist yet")
 	cmd.Flags().BoolVar(&f.transcript, "transcript", false, "add the commitments of the round's dealers")
 	cmd.Flags().BoolVar(&f.shares, "shares", false, "print the encrypted shares of the round's epoch instead")
 	cmd.Flags().BoolVar(&f.info, "info", false, "print the chain's genesis instead")
 	cmd.Flags().BoolVar(&f.lineage, "lineage", false, "print the chain's changes of members and keys instead")
-	addAlwaysJSONFlag(cmd)
+	cli.AddAlwaysJSONFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("transcript", "shares", "info", "lineage")
 	return cmd
 }
 
 func (f *getFlags) get(ctx context.Context, args []string) (answer []byte, err error) {
-	var when moment
+	var when cli.Moment
 	if len(args) == 1 && args[0] != "latest" {
 		err = when.Set(args[0])
 		if !strings.ContainsAny(args[0], "-/.:") {
-			when.round, err = roundArgument(args[0])
+			when.Round, err = cli.RoundArgument(args[0])
 		}
 		if err != nil {
 			return nil, err
@@ -63,10 +64,10 @@ func (f *getFlags) get(ctx context.Context, args []string) (answer []byte, err e
 	}
 	var options []client.Option
 	if f.wait {
-		options = append(options, warnings())
+		options = append(options, cli.Warnings())
 	}
-	f.readsRounds = true
-	c, err := f.dial(ctx, options...)
+	f.ReadsRounds = true
+	c, err := f.Dial(ctx, options...)
 	if err != nil {
 		return nil, err
 	}
@@ -75,27 +76,27 @@ func (f *getFlags) get(ctx context.Context, args []string) (answer []byte, err e
 	}
 	if f.lineage {
 		_, err := c.Committees(ctx)
-		return c.Chain().Lineage(), verdict(err)
+		return c.Chain().Lineage(), cli.Verdict(err)
 	}
-	if _, err := when.last(c); err != nil {
+	if _, err := when.Last(c); err != nil {
 		return nil, err
 	}
-	r, err := f.round(ctx, c, when.first(c))
+	r, err := f.round(ctx, c, when.First(c))
 	switch {
-	case isAwaited(err) && !errors.Is(err, client.ErrConflict): // so not every answer was forged
+	case cli.IsAwaited(err) && !errors.Is(err, client.ErrConflict): // so not every answer was forged
 		return nil, err
 	case err != nil:
-		return nil, verdict(err)
+		return nil, cli.Verdict(err)
 	case f.transcript:
 		t, err := c.Transcript(ctx, r.Number)
 		if err != nil {
-			return nil, verdict(err)
+			return nil, cli.Verdict(err)
 		}
 		return t.JSON(), nil
 	case f.shares:
 		s, err := c.Shares(ctx, r)
 		if err != nil {
-			return nil, verdict(err)
+			return nil, cli.Verdict(err)
 		}
 		return s.JSON(), nil
 	}
@@ -115,7 +116,7 @@ func (f *getFlags) round(ctx context.Context, c *client.Client, number uint64) (
 		return c.Wait(ctx, number)
 	}
 	r, err := c.Get(ctx, number)
-	if isAwaited(err) {
+	if cli.IsAwaited(err) {
 		err = fmt.Errorf("%w; it is due at %s, and --wait waits for it", err, c.Due(number).Format(beacon.TimeLayout))
 	}
 	return r, err

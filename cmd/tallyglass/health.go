@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
@@ -37,7 +38,7 @@ and serves the chain of the settings.`,
 			if local.mirror != nil {
 				chain = local.mirror.chain
 			} else if err != nil {
-				return invalid(err)
+				return cli.Invalid(err)
 			}
 			deadline := time.Now().Add(wait)
 			url, answer, err := local.askHealth(cmd.Context(), chain)
@@ -45,13 +46,13 @@ and serves the chain of the settings.`,
 				url, answer, err = local.askHealth(cmd.Context(), chain)
 			}
 			if err != nil {
-				return invalid(fmt.Errorf("%w; see the server's log, and \"tallyglass status\"", err))
+				return cli.Invalid(fmt.Errorf("%w; see the server's log, and \"tallyglass status\"", err))
 			}
-			return printResult(cmd, json.RawMessage(answer), fmt.Sprintf("healthy  %s  %s\n", url, answer))
+			return cli.PrintResult(cmd, json.RawMessage(answer), fmt.Sprintf("healthy  %s  %s\n", url, answer))
 		},
 	}
 	cmd.Flags().DurationVar(&wait, "wait", 0, "keep asking for this `TIME`, as after a start")
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }
 

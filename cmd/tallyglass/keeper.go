@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/keeper"
 	"tallyglass.example/tallyglass/internal/ops/doctor"
 	"tallyglass.example/tallyglass/internal/ops/setup"
@@ -162,6 +163,6 @@ func doctorKeeperCommand() *cobra.Command {
 		},
 	}
 	f.addFlags(cmd)
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 )
@@ -51,7 +52,7 @@ For a member that has a seat already, use "tallyglass renew" instead.`,
 		cmd.MarkFlagRequired(flag)
 	}
 	cmd.MarkFlagsMutuallyExclusive("operator", "rehearsal")
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	cmd.AddCommand(keygenOperatorCommand())
 	return cmd
 }
@@ -83,7 +84,7 @@ func (f *keygenFlags) run(cmd *cobra.Command) (err error) {
 		next = fmt.Sprintf("Send %s to the other operators.\n", keyfolder.CardPath(f.dir))
 	}
 	id := card.Fingerprint()
-	return printResult(cmd, object{"member": f.Name, "fingerprint": id, "card": keyfolder.CardPath(f.dir),
+	return cli.PrintResult(cmd, cli.Object{"member": f.Name, "fingerprint": id, "card": keyfolder.CardPath(f.dir),
 		"secret_file": keyfolder.SeedPath(f.dir)}, fmt.Sprintf("member       %s\nfingerprint  %s\n%s", f.Name, id, next))
 }
 
@@ -95,8 +96,8 @@ func keygenOperatorCommand() *cobra.Command {
 has no network. The key signs for a seat's node keys, and votes on motions. So whoever
 holds it holds the seat, and it should never be on the server.`,
 		Example: "  tallyglass keygen operator operator.key",
-		Args:    oneFile("file for the key"),
-		PreRun:  offline,
+		Args:    cli.OneFile("file for the key"),
+		PreRun:  cli.Offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			public, err := keyfolder.CreateOperatorPair(args[0])
 			if err != nil {
@@ -104,10 +105,10 @@ holds it holds the seat, and it should never be on the server.`,
 			}
 			text := fmt.Sprintf("operator key  %x\nKeep %s offline, with a backup in another place. "+
 				"Take only %s to the server.\n", []byte(public), args[0], keyfolder.PublicPath(args[0]))
-			return printResult(cmd,
-				object{"operator_key": fmt.Sprintf("%x", []byte(public)), "public_file": keyfolder.PublicPath(args[0])}, text)
+			return cli.PrintResult(cmd,
+				cli.Object{"operator_key": fmt.Sprintf("%x", []byte(public)), "public_file": keyfolder.PublicPath(args[0])}, text)
 		},
 	}
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/audit"
 	"tallyglass.example/tallyglass/internal/ops/backup"
@@ -47,7 +48,7 @@ run on no other machine. It never overwrites sound keys, and never brings back a
 It gives up one that it finds without its keys, unless the member is running.
 
 To fetch lost history, use "tallyglass restore".`,
-		Args: oneFile("backup"),
+		Args: cli.OneFile("backup"),
 	})
 	// It restores a newcomer's keys from a backup that names no chain. It is off because another chain's keys look
 	// the same, and would stand in the way of the right ones. See journal/bugs/OT7-restore-of-another-backup.md.
@@ -57,11 +58,11 @@ To fetch lost history, use "tallyglass restore".`,
 		Short: "Save the node keys in a new file, and read it back",
 		Long: `Save every set of node keys in a new tar file, and read it back. It holds no signing
 record. It is not encrypted, so put it on an encrypted disk, and take that offline.`,
-		Args: oneFile("file for the backup"),
+		Args: cli.OneFile("file for the backup"),
 	}), onKeys(checkBackup, &cobra.Command{
 		Use:   "check FILE",
 		Short: "Check that a backup is sound, and holds all the member's keys",
-		Args:  oneFile("backup"),
+		Args:  cli.OneFile("backup"),
 	}), restore)
 	return withSubcommandsOnly(cmd)
 }
@@ -78,7 +79,7 @@ type keysWork func(cmd *cobra.Command, member *memberFlags, args []string) (keys
 // onKeys gives a command the member's settings, and prints its result.
 func onKeys(work keysWork, cmd *cobra.Command) *cobra.Command {
 	keys := cmd.Flags().String("keys", "", "the member's `DIR` of keys (default: that in its settings)")
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		member, err := memberSettings(settingsFile(cmd))
 		if err != nil {
@@ -97,7 +98,7 @@ func onKeys(work keysWork, cmd *cobra.Command) *cobra.Command {
 			fmt.Fprintf(&text, "%s  %s\n", r.Done, file)
 		}
 		r.Files = append([]string{}, r.Files...)
-		return printResult(cmd, r, text.String()+r.next+"\n")
+		return cli.PrintResult(cmd, r, text.String()+r.next+"\n")
 	}
 	return cmd
 }
@@ -132,7 +133,7 @@ func checkBackup(_ *cobra.Command, member *memberFlags, args []string) (keysResu
 	}
 	seeds, err := owner.Check(args[0])
 	if err != nil {
-		return keysResult{}, invalid(err)
+		return keysResult{}, cli.Invalid(err)
 	}
 	return keysResult{"sound", seeds.Paths(), args[0] + " holds all the keys that the member has."}, nil
 }
@@ -144,7 +145,7 @@ func restoreKeys(cmd *cobra.Command, member *memberFlags, args []string) (keysRe
 	}
 	seeds, err := readOwnBackup(cmd, member, owner, args[0])
 	if err != nil {
-		return keysResult{}, invalid(err)
+		return keysResult{}, cli.Invalid(err)
 	}
 	err = host.AsOwnerOf(member.keys, func() (err error) {
 		seeds, err = backup.Restore(seeds, member.keys)
@@ -162,7 +163,7 @@ func readOwnBackup(cmd *cobra.Command, member *memberFlags, owner backup.Member,
 	} else if isForced, _ := cmd.Flags().GetBool("force"); isForced {
 		return seeds, nil
 	}
-	mirrors, failure := serversFlag("restore-from", member.restoreFrom)
+	mirrors, failure := cli.ServersFlag("restore-from", member.restoreFrom)
 	if failure == nil {
 		failure = audit.NewRemote(owner.Chain, mirrors...).Lineage(cmd.Context())
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/lease/lessor"
 	"tallyglass.example/tallyglass/internal/lease/udp"
 	"tallyglass.example/tallyglass/internal/mirror"
@@ -43,7 +44,7 @@ func (f *leaseFlags) open() (l mirror.Leases, err error) {
 	case f.max < 0 || f.max > mostLeases:
 		return l, fmt.Errorf("--max-leases must be from 1 to %d", mostLeases)
 	}
-	if err := addressFlag("--leases", f.address); err != nil {
+	if err := cli.AddressFlag("--leases", f.address); err != nil {
 		return l, err
 	}
 	port, err := udp.Listen(f.address)

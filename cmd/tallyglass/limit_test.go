@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 )
 
@@ -21,8 +22,8 @@ func TestALongJobWaitsForARateLimitBeforeItHasTheGenesis(t *testing.T) {
 		w.Write(chain.Info())
 	}))
 	defer gateway.Close()
-	f := sourceFlags{chain: chain.Hash().String(), urls: []string{gateway.URL}}
-	if _, err := f.server(t.Context()); err != nil {
+	f := cli.SourceFlags{Chain: chain.Hash().String(), URLs: []string{gateway.URL}}
+	if _, err := f.Server(t.Context()); err != nil {
 		t.Error(err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
@@ -172,7 +173,7 @@ func checkOwnChain(cmd *cobra.Command, served spec.Hash) error {
 		own, err = l.mirror.chain, nil
 	}
 	if own != "" && !strings.EqualFold(own, served.String()) {
-		return invalid(anotherChainAt(url.Value.String(), own))
+		return cli.Invalid(anotherChainAt(url.Value.String(), own))
 	}
 	return err
 }

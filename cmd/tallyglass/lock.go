@@ -10,6 +10,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/secrecy"
 	"tallyglass.example/tallyglass/internal/sys/delay"
@@ -23,7 +24,7 @@ func addLockFlags(cmd *cobra.Command, round *uint64, label *string) {
 }
 
 func lockCommand() *cobra.Command {
-	var s servers
+	var s cli.Servers
 	var round uint64
 	var label string
 	cmd := &cobra.Command{
@@ -35,9 +36,9 @@ sealed yet, it waits for that, which takes up to a block.
 Its secrecy rests on an assumption that nobody outside the project has reviewed.
 
 The locked file shows the length of FILE, so give all bids the same length.`,
-		Args: oneFile("file to lock"),
+		Args: cli.OneFile("file to lock"),
 	}
-	s.addFlags(cmd)
+	s.AddFlags(cmd)
 	addLockFlags(cmd, &round, &label)
 	in := cmd.Flags().Duration("in", 0, "choose the first round that stays secret for this `TIME`, such as 5m")
 	cmd.MarkFlagsOneRequired("round", "in")
@@ -45,16 +46,16 @@ The locked file shows the length of FILE, so give all bids the same length.`,
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if round == 0 && *in <= 0 {
 			return errors.New("give --round a number from 1 up, or --in a time such as 5m")
-		} else if isTerminal(cmd.OutOrStdout()) {
+		} else if cli.IsTerminal(cmd.OutOrStdout()) {
 			return errors.New("a locked file is binary; send the output to a file")
 		}
-		contents, err := readDocument(args[0])
+		contents, err := cli.ReadDocument(args[0])
 		if err != nil {
 			return err
 		} else if len(contents) > maxLocked {
 			return fmt.Errorf("%s is over %d MiB, which is more than tallyglass locks", args[0], maxLocked>>20)
 		}
-		c, err := s.dial(cmd.Context())
+		c, err := s.Dial(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -117,31 +118,31 @@ func unlockCommand() *cobra.Command {
 for another round or label is refused, so that nobody can hand in a rival's bid.
 
 Exit status 1 means that the file is refused; 2, that it could not be tried.`,
-		Args: oneFile("locked file"),
+		Args: cli.OneFile("locked file"),
 	}
-	f.addFlags(cmd)
+	f.AddFlags(cmd)
 	addLockFlags(cmd, &round, &label)
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait for the round if it does not exist yet")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		file, err := readDocument(args[0])
+		file, err := cli.ReadDocument(args[0])
 		if err != nil {
 			return err
 		}
 		header, err := lock.Inspect(file)
 		if err != nil {
-			return fileVerdict(args[0], err)
+			return cli.FileVerdict(args[0], err)
 		} else if round == 0 {
 			return fmt.Errorf("%w; the file says that it is for round %d", errNoRound, header.Round)
 		}
-		if err := f.choose(forRounds); err != nil { // as lock does; a bidder must not choose the chain
+		if err := f.Choose(cli.ForRounds); err != nil { // as lock does; a bidder must not choose the chain
 			return err
 		}
-		chain, err := chainFlag(f.chain)
+		chain, err := cli.ChainFlag(f.Chain)
 		if err != nil {
 			return err
 		}
 		if err := header.Check(beacon.Hash(chain), round, label); history.IsLie(err) || errors.Is(err, beacon.ErrWrongChain) {
-			return fileVerdict(args[0], err)
+			return cli.FileVerdict(args[0], err)
 		} else if err != nil {
 			return err
 		}
@@ -151,7 +152,7 @@ Exit status 1 means that the file is refused; 2, that it could not be tried.`,
 		}
 		contents, err := lock.Unlock(opened, label, file)
 		if err != nil {
-			return fileVerdict(args[0], err)
+			return cli.FileVerdict(args[0], err)
 		}
 		_, err = cmd.OutOrStdout().Write(contents)
 		return err

@@ -23,6 +23,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/cli"
+	"tallyglass.example/tallyglass/internal/cli/draws"
 	"tallyglass.example/tallyglass/internal/ops/change"
 )
 
@@ -39,10 +41,10 @@ func main() {
 		os.Exit(128 + int(syscall.SIGPIPE)) // as a shell reports that signal
 	}
 	fmt.Fprintln(os.Stderr, "tallyglass:", strings.Join(strings.Fields(err.Error()), " "))
-	if isInvalid(err) || errors.Is(err, change.ErrRefused) {
+	if cli.IsInvalid(err) || errors.Is(err, change.ErrRefused) {
 		os.Exit(1)
 	}
-	if errors.As(err, new(*draw.UnprovenError)) || isPending(err) {
+	if errors.As(err, new(*draw.UnprovenError)) || cli.IsPending(err) {
 		os.Exit(3)
 	}
 	os.Exit(2)
@@ -72,8 +74,8 @@ func rootCommand() *cobra.Command {
 		watchCommand(),
 		exportCommand(),
 		verifyCommand(),
-		drawCommand(),
-		ticketCommand(),
+		draws.Command(),
+		draws.TicketCommand(),
 		gameCommand(),
 		matchCommand(),
 		lockCommand(),

@@ -13,6 +13,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/game"
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
@@ -56,18 +57,18 @@ func matchKeyCommand() *cobra.Command {
 			}
 			server, err := readServer(path)
 			if err == nil {
-				err = printResult(cmd, object{"key": server.Key()}, fmt.Sprintln(server.Key()))
+				err = cli.PrintResult(cmd, cli.Object{"key": server.Key()}, fmt.Sprintln(server.Key()))
 			}
 			return err
 		},
 	}
 	addServerKeyFlag(cmd, &path)
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }
 
 func matchCommitCommand() *cobra.Command {
-	var s servers
+	var s cli.Servers
 	var agreed game.Agreed
 	var key, secretPath string
 	cmd := &cobra.Command{
@@ -75,9 +76,9 @@ func matchCommitCommand() *cobra.Command {
 		Short: "Make a match's secret, and print the commitment to send to its players",
 		Args:  cobra.NoArgs,
 	}
-	s.addFlags(cmd)
+	s.AddFlags(cmd)
 	addServerKeyFlag(cmd, &key)
-	addAlwaysJSONFlag(cmd)
+	cli.AddAlwaysJSONFlag(cmd)
 	addAgreedFlags(cmd, &agreed)
 	cmd.Flags().StringVar(&secretPath, "secret", "", "the new `FILE` for the secret, to reveal after the match")
 	cmd.MarkFlagRequired("secret")
@@ -87,7 +88,7 @@ func matchCommitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		c, err := s.dial(cmd.Context())
+		c, err := s.Dial(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -107,38 +108,38 @@ func matchCommitCommand() *cobra.Command {
 }
 
 func matchAcceptCommand() *cobra.Command {
-	var s servers
+	var s cli.Servers
 	var agreed game.Agreed
 	cmd := &cobra.Command{
 		Use:   "accept --url URL --chain HASH --server KEY --name NAME --terms TEXT COMMITMENT",
 		Short: "Check that a commitment is as agreed and in time, and print the accepted match to keep",
-		Args:  oneFile("commitment"),
+		Args:  cli.OneFile("commitment"),
 	}
-	s.addFlags(cmd)
+	s.AddFlags(cmd)
 	addAgreedFlags(cmd, &agreed)
-	addAlwaysJSONFlag(cmd)
+	cli.AddAlwaysJSONFlag(cmd)
 	server := cmd.Flags().String("server", "", "the game server's public `KEY`, which you had beforehand")
 	cmd.MarkFlagRequired("server")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := agreed.Server.UnmarshalText([]byte(*server)); err != nil {
 			return fmt.Errorf("--server: %w", err)
 		}
-		commitment, err := readDocument(args[0])
+		commitment, err := cli.ReadDocument(args[0])
 		if err != nil {
 			return err
 		}
 		if _, err := game.ParseCommitment(commitment); err != nil {
-			return fileVerdict(args[0], err)
+			return cli.FileVerdict(args[0], err)
 		}
-		c, err := s.dial(cmd.Context())
+		c, err := s.Dial(cmd.Context())
 		if err != nil {
 			return err
 		}
 		match, err := game.Accept(cmd.Context(), c, commitment, agreed)
 		if errors.Is(err, game.ErrTooLate) {
-			return invalid(err)
+			return cli.Invalid(err)
 		} else if err != nil {
-			return verdict(err)
+			return cli.Verdict(err)
 		}
 		_, err = cmd.OutOrStdout().Write(match.Save())
 		return err
@@ -151,24 +152,24 @@ func matchCompareCommand() *cobra.Command {
 		Use:    "compare ACCEPTED COMMITMENT",
 		Short:  "Check that another player's commitment is the one that you accepted, and print its ID",
 		Args:   cobra.ExactArgs(2),
-		PreRun: offline,
+		PreRun: cli.Offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			match, err := readAccepted(args[0])
 			if err != nil {
 				return err
 			}
-			theirs, err := readDocument(args[1])
+			theirs, err := cli.ReadDocument(args[1])
 			if err != nil {
 				return err
 			}
 			if err := match.Compare(theirs); err != nil {
-				return fileVerdict(args[1], err)
+				return cli.FileVerdict(args[1], err)
 			}
 			id := fmt.Sprint(match.Commitment().ID())
-			return printResult(cmd, object{"id": id}, id+"\n")
+			return cli.PrintResult(cmd, cli.Object{"id": id}, id+"\n")
 		},
 	}
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }
 
@@ -207,19 +208,19 @@ func (f *matchFiles) readMatch() (*game.Commitment, opener, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; a player gives --accepted in place of --commitment", err)
 	}
-	data, err := readDocument(f.commitment)
+	data, err := cli.ReadDocument(f.commitment)
 	if err != nil {
 		return nil, nil, err
 	}
 	c, err := game.ParseCommitment(data)
 	if err != nil {
-		return nil, nil, fileVerdict(f.commitment, err)
+		return nil, nil, cli.FileVerdict(f.commitment, err)
 	}
 	return c, func(r *beacon.Round) (game.Source, error) { return server.Deal(c, r, secret) }, nil
 }
 
 func readAccepted(path string) (*game.Match, error) {
-	data, err := readDocument(path)
+	data, err := cli.ReadDocument(path)
 	if err != nil {
 		return nil, err
 	}

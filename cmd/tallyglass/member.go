@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/member/addresses"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
@@ -57,7 +58,7 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 	// No flood can crowd out a listed organiser: beside 39 colluders, all 41 of its plans were confirmed, in 305 s at
 	// most (journal/results/draws.md). Nobody is listed by default, since whom to favour is the operator's choice. List
 	// those whose draws must not fail. See journal/registering-in-blocks.md.
-	flags.StringSliceVar(&f.organisers, "organiser", nil, organiserHelp)
+	flags.StringSliceVar(&f.organisers, "organiser", nil, cli.OrganiserHelp)
 	flags.StringVar(&f.Address, "address", "",
 		"the `HOST:PORT` to tell the other members, who then reach this one there (default: a newcomer's, from its card)")
 	flags.StringVar(&f.Listen, "listen", ":7400", "the `ADDRESS` for other members")
@@ -127,16 +128,16 @@ func (f *memberFlags) check(cmd *cobra.Command) (err error) {
 	if err := keyfolder.CheckAddress(f.Address); f.Address != "" && err != nil {
 		return fmt.Errorf("--address: %w", err)
 	}
-	f.RestoreFrom, err = serversFlag("--restore-from", f.restoreFrom)
+	f.RestoreFrom, err = cli.ServersFlag("--restore-from", f.restoreFrom)
 	if err != nil {
 		return err
 	}
-	f.Organisers, err = organisersFlag(f.organisers)
+	f.Organisers, err = cli.OrganisersFlag(f.organisers)
 	if err != nil {
 		return err
 	}
 	f.Log, err = f.logger(cmd.ErrOrStderr())
-	return cmp.Or(err, addressFlag("--listen", f.Listen), addressFlag("--http", f.HTTP))
+	return cmp.Or(err, cli.AddressFlag("--listen", f.Listen), cli.AddressFlag("--http", f.HTTP))
 }
 
 // checkGuard refuses to go without the guard against restored disks, unless the operator has said so.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/mirror"
 	"tallyglass.example/tallyglass/internal/sys/host"
 )
@@ -54,7 +55,7 @@ func (f *mirrorFlags) addFlags(cmd *cobra.Command) {
 	// A listed organiser's claims are handed on before all others. A mirror's part in that gain was not measured by
 	// itself. Nobody is listed by default, since that is the operator's choice. List the same keys as at your member.
 	// See journal/registering-in-blocks.md.
-	flags.StringSliceVar(&f.organisers, "organiser", nil, organiserHelp)
+	flags.StringSliceVar(&f.organisers, "organiser", nil, cli.OrganiserHelp)
 	// A retired mirror keeps an ended chain's draws checkable with no upstream, a gain that has no figure. It is off so
 	// that a forgotten upstream is an error, and not a mirror that never moves. Turn it on once the chain has ended and
 	// the mirror holds all of it. See journal/real-lists.md.
@@ -93,7 +94,7 @@ func (f *mirrorFlags) config() (c mirror.Config, err error) {
 	case f.dir == "":
 		return c, errors.New("name a folder for history with --dir")
 	}
-	c.Organisers, err = organisersFlag(f.organisers)
+	c.Organisers, err = cli.OrganisersFlag(f.organisers)
 	if err != nil {
 		return c, err
 	}

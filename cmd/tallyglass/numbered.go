@@ -6,6 +6,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/cli"
 )
 
 var errNoRound = errors.New("give the round's number with --round; rounds count from 1")
@@ -17,9 +18,9 @@ func (f *getFlags) numbered(ctx context.Context, number uint64) (*beacon.Round, 
 	}
 	var options []client.Option
 	if f.wait {
-		options = append(options, warnings())
+		options = append(options, cli.Warnings())
 	}
-	c, err := f.dial(ctx, options...)
+	c, err := f.Dial(ctx, options...)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/member/addresses"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
@@ -31,10 +32,10 @@ a machine, or make a firewall's list from it.`,
 			if err != nil {
 				return err
 			}
-			return printResult(cmd, present, string(keyfolder.Indented(present)))
+			return cli.PrintResult(cmd, present, string(keyfolder.Indented(present)))
 		},
 	}
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }
 

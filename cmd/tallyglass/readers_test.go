@@ -13,6 +13,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -63,7 +64,7 @@ func findSoonest(t *testing.T, total uint64) {
 	chain := chaintest.Must(beacon.ParseInfo(network.Info()))
 	chaintest.Must(0, chain.VerifyLineage(network.LineageJSON(1, false))) // as any read leaves it
 	now := time.Now().Truncate(time.Minute)
-	closes, err := soonest(t.Context(), chaintest.Must(client.New(chain, []string{server.URL})), now)
+	closes, err := cli.Soonest(t.Context(), chaintest.Must(client.New(chain, []string{server.URL})), now)
 	if err != nil || closes.Sub(now) < 13*time.Minute {
 		t.Errorf("with a lookahead of 800 s, it closes in %v: %v", closes.Sub(now), err)
 	}
@@ -76,9 +77,9 @@ func TestOneForgerDoesNotTurnNotYetIntoAForgery(t *testing.T) {
 	forger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("{}")) }))
 	defer forger.Close()
 	var f getFlags
-	f.chain, f.urls = network.Hash().String(), []string{forger.URL, honest}
+	f.Chain, f.URLs = network.Hash().String(), []string{forger.URL, honest}
 	_, err := f.get(t.Context(), []string{"1000"})
-	if !errors.Is(err, client.ErrNotYet) || isInvalid(err) {
+	if !errors.Is(err, client.ErrNotYet) || cli.IsInvalid(err) {
 		t.Errorf("got %#v", err)
 	}
 }

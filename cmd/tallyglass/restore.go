@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
@@ -60,7 +61,7 @@ could not be finished.`,
 	// the past missing. Turn it on to end a halt soon, and let the member's restore-from fetch the rest. See
 	// journal/refilling-from-mirrors.md.
 	flags.BoolVar(&f.recent, "recent", false, "stop as soon as the member has what it needs to take part")
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }
 
@@ -87,7 +88,7 @@ func (f *restoreFlags) run(cmd *cobra.Command) (err error) {
 	if err := f.applyMemberSettings(); err != nil {
 		return err
 	}
-	servers, err := serversFlag("--from", f.from)
+	servers, err := cli.ServersFlag("--from", f.from)
 	if err != nil {
 		return err
 	}
@@ -115,8 +116,8 @@ func (f *restoreFlags) run(cmd *cobra.Command) (err error) {
 	}
 	head, lacking, unheard := history.Head(), fetcher.Lacking(), fetcher.Unheard()
 	text := fmt.Sprintf("chain       %v\nnewest      round %d, and block %d\n", chain.Hash(), head.Round, head.Certified)
-	return printResult(cmd, object{"chain": chain.Hash(), "round": head.Round, "block": head.Certified,
-		"missing": lacking, "unheard": orEmpty(unheard), "only_recent": f.recent}, text+f.describeGaps(lacking, unheard))
+	return cli.PrintResult(cmd, cli.Object{"chain": chain.Hash(), "round": head.Round, "block": head.Certified,
+		"missing": lacking, "unheard": cli.OrEmpty(unheard), "only_recent": f.recent}, text+f.describeGaps(lacking, unheard))
 }
 
 // describeGaps says "nothing" alone only if every server was heard and every record was read.
@@ -160,7 +161,7 @@ func explainRestore(fetcher *fetch.Fetcher, err error) error {
 	case errors.As(err, new(fetch.Incomplete)):
 		why = err.Error() + "; run it again with another --from"
 	case errors.Is(err, spec.ErrConflict):
-		return invalid(err)
+		return cli.Invalid(err)
 	default:
 		return err
 	}
@@ -170,7 +171,7 @@ func explainRestore(fetcher *fetch.Fetcher, err error) error {
 	}
 	explained := fmt.Errorf("still missing: %s; %s; %s", cmp.Or(fetcher.Lacking(), "nothing known"), why, member)
 	if history.IsLie(err) {
-		return invalid(explained)
+		return cli.Invalid(explained)
 	}
 	return explained
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/ops/audit"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -42,8 +43,8 @@ func TestEveryCommandWithAResultTakesJSON(t *testing.T) {
 }
 
 func TestANameThatBreaksTheRulesStaysText(t *testing.T) {
-	r := newReport(10)
-	r.addSigners([]audit.Signer{{Name: "ann"}, {Name: "bo\nvalid \x1b[2J\u202e"}}, 1)
+	r := cli.NewReport(10)
+	r.AddSigners([]audit.Signer{{Name: "ann"}, {Name: "bo\nvalid \x1b[2J\u202e"}}, 1)
 	if want := `signers   2 operators: ann, "bo\nvalid \x1b[2J\u202e"` + "\n"; r.String() != want {
 		t.Errorf("got %q", r.String())
 	}
@@ -74,7 +75,7 @@ func TestResults(t *testing.T) {
 			"exits": exits, "replace": replace, "guide": guide,
 			// "field NAME" wants the last output to be one JSON object, and puts one of its strings in $NAME.
 			"field": func(ts *testscript.TestScript, _ bool, args []string) {
-				var value object
+				var value cli.Object
 				ts.Check(json.Unmarshal([]byte(ts.ReadFile("stdout")), &value))
 				ts.Setenv(args[0], value[args[0]].(string))
 			},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/ops/resume"
 	"tallyglass.example/tallyglass/internal/spec"
 )
@@ -53,7 +54,7 @@ The exit status is 1 if a check says that the member must not resume.`,
 			if request.Height == 0 || request.Keys == "" {
 				return errors.New("give --keys, and the --height that tallyglass status names; heights count from 1")
 			}
-			request.Servers, err = serversFlag("--url", urls)
+			request.Servers, err = cli.ServersFlag("--url", urls)
 			if err != nil {
 				return err
 			}
@@ -64,11 +65,11 @@ The exit status is 1 if a check says that the member must not resume.`,
 				request.LastSealed = &last.sealed
 			}
 			if cmd.Flags().Changed("lineage") {
-				request.ReadersLineage = func(chain *spec.Chain) error { return extendByFlag(cmd, chain) }
+				request.ReadersLineage = func(chain *spec.Chain) error { return cli.ExtendByFlag(cmd, chain) }
 			}
 			err = runResume(cmd, request, yes)
 			if errors.Is(err, resume.ErrRefused) {
-				return invalid(err)
+				return cli.Invalid(err)
 			}
 			return err
 		},
@@ -99,13 +100,13 @@ The exit status is 1 if a check says that the member must not resume.`,
 	// off because colluders could then give a round two values. Turn it on only when the operators have agreed to, and
 	// know how each record was lost. See journal/bugs/DR7-unsafe-resume.md.
 	flags.BoolVar(&request.RiskFork, "risk-fork", false, "resume even though that could give a round two values")
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }
 
 func runResume(cmd *cobra.Command, request resume.Request, yes bool) error {
 	out := cmd.OutOrStdout()
-	if wantsJSON(cmd) { // the operator must still read the warnings
+	if cli.WantsJSON(cmd) { // the operator must still read the warnings
 		out = cmd.ErrOrStderr()
 	}
 	found, err := request.Check(cmd.Context())
@@ -128,17 +129,17 @@ func runResume(cmd *cobra.Command, request resume.Request, yes bool) error {
 	if err := request.AwaitPickup(cmd.Context()); err != nil {
 		return err
 	}
-	value := object{"member": found.Seat.Name(), "height": request.Height, "gave_up": request.GiveUp}
+	value := cli.Object{"member": found.Seat.Name(), "height": request.Height, "gave_up": request.GiveUp}
 	if request.GiveUp {
 		fmt.Fprintf(out, "%s has given up the block at height %d. Agreement goes on once %d members have.\n",
 			found.Seat.Name(), request.Height, found.Seat.Committee.Quorum())
-		return printResult(cmd, value, "")
+		return cli.PrintResult(cmd, value, "")
 	}
 	fmt.Fprintf(out, "%s has a new record, and votes from height %d on.\n", found.Seat.Name(), request.Height)
 	if found.Needed > 1 {
 		fmt.Fprintf(out, "Unless others have resumed meanwhile, %d more must. See tallyglass status.\n", found.Needed-1)
 	}
-	return printResult(cmd, value, "")
+	return cli.PrintResult(cmd, value, "")
 }
 
 func explainResume(out io.Writer, request resume.Request, found resume.Findings) {

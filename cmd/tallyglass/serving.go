@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/mirror"
 	"tallyglass.example/tallyglass/internal/upstream"
@@ -73,7 +74,7 @@ func (f *servingFlags) config() (c mirror.Config, err error) {
 	if err != nil {
 		return c, err
 	}
-	c.Hash, err = chainFlag(f.chain)
+	c.Hash, err = cli.ChainFlag(f.chain)
 	if err != nil {
 		return c, err
 	}
@@ -85,14 +86,14 @@ func (f *servingFlags) config() (c mirror.Config, err error) {
 	case f.limits.Connections < 1 || f.limits.PerAddress < 0:
 		return c, errors.New("--max-connections and --max-per-address must be positive")
 	}
-	if err := addressFlag("--http", f.http); err != nil {
+	if err := cli.AddressFlag("--http", f.http); err != nil {
 		return c, err
 	}
-	c.Archives, err = serversFlag("--archive", f.archives)
+	c.Archives, err = cli.ServersFlag("--archive", f.archives)
 	if err != nil {
 		return c, err
 	}
-	c.Proxies, err = proxiesFlag(f.proxies)
+	c.Proxies, err = cli.ProxiesFlag(f.proxies)
 	if err != nil {
 		return c, err
 	}
@@ -103,19 +104,19 @@ func (f *servingFlags) config() (c mirror.Config, err error) {
 		}
 	}
 	if f.genesis != "" {
-		c.Chain, err = trustedGenesis(f.genesis, f.chain, true)
+		c.Chain, err = cli.TrustedGenesis(f.genesis, f.chain, true)
 	}
 	return c, err
 }
 
 // follow gives c its upstreams: the pinned one, and then those that a flag lists.
 func (f *servingFlags) follow(c *mirror.Config, flag string, urls []string) error {
-	servers, err := serversFlag(flag, urls)
+	servers, err := cli.ServersFlag(flag, urls)
 	if err != nil {
 		return err
 	}
 	if f.pinned != "" {
-		pinned, err := serversFlag("--pin", []string{f.pinned})
+		pinned, err := cli.ServersFlag("--pin", []string{f.pinned})
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/setup"
 	"tallyglass.example/tallyglass/internal/sys/durable"
@@ -52,7 +53,7 @@ func (f *setupFlags) addFlags(cmd, server *cobra.Command) {
 	cmd.Flags().StringSliceVar(&f.chains, "for", []string{"beacon"}, "the `CHAIN` to serve: beacon or draws")
 	cmd.Flags().StringVar(&f.root, "root", "",
 		"put everything below this `DIR` and make no user, to try it out or to run without systemd")
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	takesSection(cmd, f.role)
 }
 
@@ -208,7 +209,7 @@ func (r setupResult) print(cmd *cobra.Command, site *setup.Site) error {
 			text += fmt.Sprintf("%-12s %s\n", line[0], line[1])
 		}
 	}
-	return printResult(cmd, r, text)
+	return cli.PrintResult(cmd, r, text)
 }
 
 func setupMirrorCommand() *cobra.Command {

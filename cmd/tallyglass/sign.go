@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/change"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -34,7 +35,7 @@ keys they are. So compare each fingerprint with the one that its owner has annou
 
 A renewal that replaces the operator key needs both the old --key and the new one.`,
 		Example: "  tallyglass sign --key operator.key renewal.json",
-		PreRun:  offline,
+		PreRun:  cli.Offline,
 		RunE:    f.run,
 	}
 	cmd.Flags().StringArrayVar(&f.keys, "key", nil, "the `FILE` of the operator key")
@@ -45,8 +46,8 @@ A renewal that replaces the operator key needs both the old --key and the new on
 	// Forcing lets a chain more than double, a gain that has no figure. It is off because present members could then
 	// forge its rounds. Turn it on only if the operators prefer that to a new chain. See journal/bugs/DR5-growth.md.
 	cmd.Flags().BoolVar(&f.force, "force", false, "sign a motion even though it grows the committee too far")
-	addLineageFlag(cmd)
-	addJSONFlag(cmd)
+	cli.AddLineageFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	cmd.MarkFlagRequired("key")
 	return cmd
 }
@@ -73,14 +74,14 @@ func (f *signFlags) run(cmd *cobra.Command, paths []string) error {
 }
 
 func (f *signFlags) sign(cmd *cobra.Command, path string, keys change.Keyring, answers *bufio.Reader) error {
-	signed, err := change.Sign(path, keys, func(chain *spec.Chain) error { return extendByFlag(cmd, chain) })
+	signed, err := change.Sign(path, keys, func(chain *spec.Chain) error { return cli.ExtendByFlag(cmd, chain) })
 	if err != nil {
-		return verdict(err)
+		return cli.Verdict(err)
 	} else if signed.Objection != nil && !f.force {
-		return verdict(fmt.Errorf("%w; only --force signs it all the same", signed.Objection))
+		return cli.Verdict(fmt.Errorf("%w; only --force signs it all the same", signed.Objection))
 	}
 	w := cmd.OutOrStdout()
-	if wantsJSON(cmd) {
+	if cli.WantsJSON(cmd) {
 		w = cmd.ErrOrStderr()
 	}
 	if _, err := fmt.Fprint(w, signed.Text); err != nil {
@@ -97,7 +98,7 @@ func (f *signFlags) sign(cmd *cobra.Command, path string, keys change.Keyring, a
 	if err := change.Save(out, signed.File); err != nil {
 		return err
 	}
-	return printResult(cmd, map[string]string{"signer": signed.Signer, "file": out},
+	return cli.PrintResult(cmd, map[string]string{"signer": signed.Signer, "file": out},
 		fmt.Sprintf("Signed as %s, in %s. That file holds no secret.\n", signed.Signer, out))
 }
 
@@ -112,12 +113,12 @@ Anybody may do this. The files may come in any order, and more than once.
 The exit status is 1 until the motion has all the signatures that it needs.`,
 		Example: "  tallyglass collect motion.json signed/*.json --out complete.json",
 		Args:    someFiles,
-		PreRun:  offline,
-		RunE:    func(cmd *cobra.Command, paths []string) error { return verdict(collect(cmd, paths, out)) },
+		PreRun:  cli.Offline,
+		RunE:    func(cmd *cobra.Command, paths []string) error { return cli.Verdict(collect(cmd, paths, out)) },
 	}
 	cmd.Flags().StringVar(&out, "out", "", "also write all the signatures so far to this one `FILE`")
-	addJSONFlag(cmd)
-	addLineageFlag(cmd)
+	cli.AddJSONFlag(cmd)
+	cli.AddLineageFlag(cmd)
 	return cmd
 }
 
@@ -131,7 +132,7 @@ func collect(cmd *cobra.Command, paths []string, out string) error {
 	case all.Chain == nil:
 		return errors.New(`also name the draft that "tallyglass motion" wrote, which says who the members are`)
 	}
-	if err := extendByFlag(cmd, all.Chain); err != nil {
+	if err := cli.ExtendByFlag(cmd, all.Chain); err != nil {
 		return err
 	}
 	committee := all.Chain.Newest()
@@ -153,8 +154,8 @@ func collect(cmd *cobra.Command, paths []string, out string) error {
 	if tally.Err() == nil {
 		fmt.Fprintln(w, `That is enough. Any member's operator can hand it in with "tallyglass submit".`)
 	}
-	value := object{"change": change.Describe(committee, all.Changes), "enough": tally.Err() == nil,
+	value := cli.Object{"change": change.Describe(committee, all.Changes), "enough": tally.Err() == nil,
 		"signed": tally.Signed, "needed": tally.Needed,
-		"missing": orEmpty(tally.Members), "missing_newcomers": orEmpty(tally.Newcomers)}
-	return cmp.Or(printResult(cmd, value, w.String()), tally.Err())
+		"missing": cli.OrEmpty(tally.Members), "missing_newcomers": cli.OrEmpty(tally.Newcomers)}
+	return cmp.Or(cli.PrintResult(cmd, value, w.String()), tally.Err())
 }

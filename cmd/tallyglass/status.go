@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
@@ -53,7 +54,7 @@ no member.`,
 				report, err = server.Status(cmd.Context())
 			}
 			if refusal, ok := errors.AsType[*upstream.Refusal](err); ok && refusal.Detail == status.NoView {
-				return invalid(errors.New("this mirror reaches no member, so they are all down, the chain has ended, " +
+				return cli.Invalid(errors.New("this mirror reaches no member, so they are all down, the chain has ended, " +
 					"or it is cut off; ask a member"))
 
 			} else if err != nil {
@@ -74,7 +75,7 @@ no member.`,
 				err = report.CanSpare(least)
 			}
 			if err != nil {
-				return invalid(err)
+				return cli.Invalid(err)
 			}
 			return nil
 		},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/ops/audit"
 	"tallyglass.example/tallyglass/internal/ops/export"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -17,7 +18,7 @@ import (
 
 type verifyFlags struct {
 	genesis, chain, shares string
-	rangeFlags
+	cli.RangeFlags
 }
 
 func verifyCommand() *cobra.Command {
@@ -38,12 +39,12 @@ If the members or their keys have ever changed, a FILE needs --lineage. The newe
 the better: it shows which keys have retired, and can sign no later round.
 
 Exit status 0 means valid; 1, invalid; 2, that the check could not be made.`,
-		Args:   oneFile("export, or file of rounds or of a transcript"),
-		PreRun: offline,
+		Args:   cli.OneFile("export, or file of rounds or of a transcript"),
+		PreRun: cli.Offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			info, err := os.Stat(args[0])
 			if isURL(args[0]) || (err == nil && info.IsDir()) {
-				return verdict(f.verifyExport(cmd, args[0]))
+				return cli.Verdict(f.verifyExport(cmd, args[0]))
 			} else if err != nil && args[0] != "-" {
 				return err
 			} else if cmd.Flags().Changed("from") || cmd.Flags().Changed("to") {
@@ -54,10 +55,10 @@ Exit status 0 means valid; 1, invalid; 2, that the check could not be made.`,
 	}
 	cmd.Flags().StringVar(&f.genesis, "genesis", "", "the chain's genesis `FILE`, as saved by \"tallyglass get --info\"")
 	cmd.Flags().StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
-	addLineageFlag(cmd)
-	f.addRangeFlags(cmd, "the export's first", "its last")
+	cli.AddLineageFlag(cmd)
+	f.AddRangeFlags(cmd, "the export's first", "its last")
 	cmd.Flags().StringVar(&f.shares, "shares", "", "also check this `FILE` of the epoch's encrypted shares")
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }
 
@@ -66,47 +67,47 @@ func isURL(text string) bool {
 }
 
 func (f *verifyFlags) verifyFile(cmd *cobra.Command, path string) error {
-	chain, err := trustedGenesis(f.genesis, f.chain, f.chain != "")
+	chain, err := cli.TrustedGenesis(f.genesis, f.chain, f.chain != "")
 	if err != nil {
 		return err
 	}
-	if err := extendByFlag(cmd, chain); err != nil {
+	if err := cli.ExtendByFlag(cmd, chain); err != nil {
 		return err
 	}
 	saved := savedRounds{chain: chain}
 	if err := saved.verify(path); err != nil {
 		return err
 	}
-	r, last := newReport(12), saved.last
+	r, last := cli.NewReport(12), saved.last
 	if saved.first == last {
-		r.values["valid"], r.values["round"] = true, last.Number
-		r.say("valid", "round %d", last.Number)
-		r.addChain(chain)
-		r.add("due", last.Due.Format(spec.TimeLayout))
-		r.add("randomness", last.Randomness)
+		r.Values["valid"], r.Values["round"] = true, last.Number
+		r.Say("valid", "round %d", last.Number)
+		r.AddChain(chain)
+		r.Add("due", last.Due.Format(spec.TimeLayout))
+		r.Add("randomness", last.Randomness)
 	} else {
-		r.addRounds("valid", chain, saved.first.Number, last.Number)
-		r.addLast(last)
-		r.addChain(chain)
+		r.AddRounds("valid", chain, saved.first.Number, last.Number)
+		r.AddLast(last)
+		r.AddChain(chain)
 	}
-	r.addSigners(saved.signers.List())
+	r.AddSigners(saved.signers.List())
 	if saved.dealers != nil {
-		r.values["dealers"] = saved.dealers
-		r.say("dealers", "%s", strings.Join(saved.dealers, " "))
+		r.Values["dealers"] = saved.dealers
+		r.Say("dealers", "%s", strings.Join(saved.dealers, " "))
 	}
 	if f.shares != "" {
-		encrypted, err := readDocument(f.shares)
+		encrypted, err := cli.ReadDocument(f.shares)
 		if err != nil {
 			return err
 		}
 		if _, err := chain.VerifyShares(last.Proof.Header, encrypted); err != nil {
-			return fileVerdict(f.shares, err)
+			return cli.FileVerdict(f.shares, err)
 		}
-		r.values["shares_of_epoch"] = last.Proof.Header.Epoch
-		r.say("shares", "every encrypted share of epoch %d is right", last.Proof.Header.Epoch)
+		r.Values["shares_of_epoch"] = last.Proof.Header.Epoch
+		r.Say("shares", "every encrypted share of epoch %d is right", last.Proof.Header.Epoch)
 	}
-	r.addRetired(chain, last.Proof.Header)
-	return r.print(cmd)
+	r.AddRetired(chain, last.Proof.Header)
+	return r.Print(cmd)
 }
 
 func (f *verifyFlags) verifyExport(cmd *cobra.Command, place string) error {
@@ -114,10 +115,10 @@ func (f *verifyFlags) verifyExport(cmd *cobra.Command, place string) error {
 	if err != nil {
 		return err
 	}
-	if err := extendByFlag(cmd, e.Chain); err != nil {
+	if err := cli.ExtendByFlag(cmd, e.Chain); err != nil {
 		return err
 	}
-	from, to, err := f.rounds(e.Chain)
+	from, to, err := f.Rounds(e.Chain)
 	if err != nil {
 		return err
 	}
@@ -136,19 +137,19 @@ func (f *verifyFlags) verifyExport(cmd *cobra.Command, place string) error {
 	if err != nil {
 		return err
 	}
-	r := newReport(12)
-	r.addRounds("valid", e.Chain, from, to)
-	r.addLast(last)
-	r.addChain(e.Chain)
-	r.addSigners(signers.List())
-	r.addRetired(e.Chain, last.Proof.Header)
+	r := cli.NewReport(12)
+	r.AddRounds("valid", e.Chain, from, to)
+	r.AddLast(last)
+	r.AddChain(e.Chain)
+	r.AddSigners(signers.List())
+	r.AddRetired(e.Chain, last.Proof.Header)
 	if from > oldest || to < newest {
-		r.addUnchecked(fmt.Sprintf("the rest of the export, which says that it holds rounds %d to %d", oldest, newest))
+		r.AddUnchecked(fmt.Sprintf("the rest of the export, which says that it holds rounds %d to %d", oldest, newest))
 	}
 	if isURL(place) {
-		r.addUnchecked("whether the server has other files too, or gives others the same ones")
+		r.AddUnchecked("whether the server has other files too, or gives others the same ones")
 	}
-	return r.print(cmd)
+	return r.Print(cmd)
 }
 
 func (f *verifyFlags) openExport(cmd *cobra.Command, place string) (*export.Export, error) {
@@ -169,9 +170,9 @@ func (f *verifyFlags) openExport(cmd *cobra.Command, place string) (*export.Expo
 
 func (f *verifyFlags) trustedHash() (spec.Hash, error) {
 	if f.genesis == "" {
-		return chainFlag(f.chain)
+		return cli.ChainFlag(f.chain)
 	}
-	chain, err := trustedGenesis(f.genesis, f.chain, f.chain != "")
+	chain, err := cli.TrustedGenesis(f.genesis, f.chain, f.chain != "")
 	if err != nil {
 		return spec.Hash{}, err
 	}

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/ops/audit"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/upstream"
@@ -28,25 +29,25 @@ type savedRounds struct {
 
 // verify takes one transcript, or any number of rounds and of arrays of rounds.
 func (s *savedRounds) verify(path string) error {
-	in, err := openInput(path)
+	in, err := cli.OpenInput(path)
 	if err != nil {
 		return err
 	}
 	defer in.Close()
 	var fault error // which is of an earlier entry than the one that was last read
-	err = eachJSONIn(in, path, func(value json.RawMessage) error {
+	err = cli.EachJSONIn(in, path, func(value json.RawMessage) error {
 		fault = s.add(value)
 		return fault
 	})
 	if errors.As(err, new(*fs.PathError)) {
 		return err
 	} else if err != nil && fault == nil {
-		return invalid(err)
+		return cli.Invalid(err)
 	} else if err == nil {
 		fault = s.end()
 	}
 	if fault != nil {
-		return fileVerdict(path, fault)
+		return cli.FileVerdict(path, fault)
 	}
 	return nil
 }
@@ -78,7 +79,7 @@ func (s *savedRounds) end() error {
 		return err
 	}
 	for _, d := range t.Dealers {
-		s.dealers = append(s.dealers, printableName(d.Name))
+		s.dealers = append(s.dealers, cli.PrintableName(d.Name))
 	}
 	return s.take(t.Round)
 }

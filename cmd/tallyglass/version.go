@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/sys/version"
 )
 
@@ -18,7 +19,7 @@ func versionCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			return printResult(cmd, object{"release": version.String(), "wire": version.Wire, "disk": version.Disk,
+			return cli.PrintResult(cmd, cli.Object{"release": version.String(), "wire": version.Wire, "disk": version.Disk,
 				"oldest_protocol": version.Oldest, "newest_protocol": version.Newest,
 				"go": runtime.Version(), "platform": platform},
 				fmt.Sprintf("tallyglass %s (wire %d, disk %d, %s, %s)\nIt speaks %s.\n",
@@ -26,6 +27,6 @@ func versionCommand() *cobra.Command {
 					version.Range(version.Oldest, version.Newest)))
 		},
 	}
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }

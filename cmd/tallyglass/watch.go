@@ -6,10 +6,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/cli"
 )
 
 func watchCommand() *cobra.Command {
-	var source servers
+	var source cli.Servers
 	var from, count uint64
 	var asJSON, raw bool
 	cmd := &cobra.Command{
@@ -22,11 +23,11 @@ With --raw it writes only each round's 32 bytes of randomness, for statistical
 tests. "tallyglass draw stream" gives the much longer output of one draw.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if raw && isTerminal(cmd.OutOrStdout()) {
-				return errRawOnTerminal
+			if raw && cli.IsTerminal(cmd.OutOrStdout()) {
+				return cli.ErrRawOnTerminal
 			}
-			source.readsRounds = true
-			c, err := source.dial(cmd.Context(), warnings())
+			source.ReadsRounds = true
+			c, err := source.Dial(cmd.Context(), cli.Warnings())
 			if err != nil {
 				return err
 			}
@@ -52,7 +53,7 @@ tests. "tallyglass draw stream" gives the much longer output of one draw.`,
 			return nil
 		},
 	}
-	source.addFlags(cmd)
+	source.AddFlags(cmd)
 	cmd.Flags().Uint64Var(&from, "from", 0, "the first `ROUND` (default: the one that is due now)")
 	cmd.Flags().Uint64Var(&count, "count", 0, "stop after `N` rounds (default: never)")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print each round as served, with its proof, one a line")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/version"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -48,7 +49,7 @@ func TestAProxyIsAnAddressOrANetworkAndNeverEverybody(t *testing.T) {
 		"127.0.0.1": "127.0.0.1/32", "::1": "::1/128", "::ffff:10.0.0.1": "10.0.0.1/32", "10.0.0.0/24": "10.0.0.0/24",
 		"localhost": "", "127.0.0.1:80": "", "": "", "0.0.0.0/0": "", "::/0": "", "::ffff:10.0.0.0/120": "",
 	} {
-		if got, err := proxiesFlag([]string{text}); (err == nil) != (want != "") || (err == nil && got[0].String() != want) {
+		if got, err := cli.ProxiesFlag([]string{text}); (err == nil) != (want != "") || (err == nil && got[0].String() != want) {
 			t.Errorf("%q gives %v and the error %v", text, got, err)
 		}
 	}
