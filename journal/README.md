@@ -180,6 +180,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Making CI quick](quick-ci.md), and then [CI from queues](ci-queues.md)
 - [CI on eight cores](ci-on-eight-cores.md)
 - [What could be deleted, and what had to stay](what-went.md)
+- [A smaller product: the commands, draws and tickets](a-smaller-product-tools.md)
 - [Running version 2 at full size](version-2-at-full-size.md) (version 2)
 - [What a peer may cost: one upload budget, and a charge for raw bytes](link-budgets.md) (version 2)
 - [Attacking the accounts and the fetcher](attacking-the-accounts.md) (version 3)
