@@ -12,14 +12,12 @@ This table has all of them, worst first, with the promises that each breaks. [Th
 | [KL2](bugs/KL2-one-address-two-witnesses.md) | Thieves of a retired quorum's keys, at the listed addresses of 40 of their fork's own members, can make a member erase its keys for a removal that was signed but never carried out. | P19 |
 | [KB28](bugs/KB28-resume-undoes-an-old-handover.md) | A resume during the upgrade from `a16f3d4` can undo a handover, which can then fool an empty member. Going back to that release is unsafe once a change is announced, and nothing refuses it. | P74 |
 | [OC3](bugs/OC3-snapshot-beside-a-stopped-seller.md) | An office that is opened on a snapshot of its disk withholds the later sales of one batch, if the seller is stopped, cut off or slow just then. | P85 |
-| [OC4](bugs/OC4-failed-write-gives-two-tickets.md) | If a disk fails a registered sale's write and cannot undo it, that order can get a second ticket after a restart. | P85b |
 | [KB2](bugs/KB2-locks-can-be-misled.md) | If your only mirror holds a retired quorum's keys, it can read what you lock. | P82 |
 | [KB3](bugs/KB3-slow-clock-and-mirrors-behind.md) | If your clock is slow and all your mirrors that answer in time (1 s, or 2.5 s if half are silent) are as far behind, a deadline or closing time that has passed looks open. A mirror in that state lags unawares, and after a start on an old folder can take rounds back. | P13, P14, P79, P81, P82, P84, P85a |
 | [KB4](bugs/KB4-two-releases-two-verdicts.md) | A checker of `a16f3d4` calls a raffle void if its announced ID has more places than entrants. Later ones draw it. | P60 |
 | [LM1](bugs/LM1-row-like-an-entrant.md) | A heading that looks just like a name is drawn if it is in the middle of a list, or if a script commits it. | P76 |
 | [XL1](bugs/XL1-formats-fool-the-checker.md) | An import does not notice every way to disguise a cell, such as a font of symbols. For a plan of a text file or of an earlier release, or with only an ID, a checker names a workbook's hidden row, or one added as formulas with no value, but passes that file. | P58, P76 |
 | [PH9](bugs/PH9-named-link-names-nobody.md) | The link that names a private draw's winners shows them only once the file of proofs is added, if the list has over 27 entrants and weights, or many were drawn. | |
-| [PH14](bugs/PH14-misread-file-of-an-earlier-plan.md) | If an earlier release read a file in UTF-8 in another encoding than that or Windows-1252, the file is called false unless you give the same `--encoding`. | P58 |
 | [KB6](bugs/KB6-guesses-at-private-data.md) | A draw's hashes confirm a right guess at a whole private list or column, or at a name in a file of proofs. | |
 | [TG2](bugs/TG2-client-keeps-a-replaced-seal.md) | After a resume, a waiting client can give rounds of one block with the replaced certificate, until one of its mirrors shows it a newer seal. The values are the same. | P2 |
 | [KB21](bugs/KB21-briefs-load-loses-reads.md) | With 24 mirrors and the full load on one machine, a crash of them all loses reads, and leaves clients up to 12 s without a round. Reads and deliveries are also lost if all 40,000 clients start at once. | P27, P30, P32, P35 |
