@@ -62,3 +62,13 @@ Each time that they turn it late, one round can also wait 2.5 s, or 0.75 s besid
 
 A reader that starts while every honest mirror fails or is silent for 2.5 s can be fooled, or for 0.75 s if the thief has most of the list. No design can tell that from honest mirrors beside dead ones.
 A client that is on time relies on some clock noticing a pause. If none does, it has the pins of the next two blocks, and its streams are dialled again within seconds.
+
+## When a server is asked again
+
+These are the times behind [the rules of a hearing](../docs/SPEC.md#hearings).
+
+- A server that fails is asked again while the hearing waits, and once more as a wait ends, with 0.2 s to answer.
+- **A failure covers no later call.** After at most 0.25 s, a call asks that server again, and waits for the outcome. A call that lacks confirmations holds a new hearing, for a silent server too.
+  One that has them asks a silent server again once its last request has had 0.75 s, and waits as long, unless that server has been asked without a break.
+- A stream that ends asks its own server between two requests. On an endless one, each seal shows its server's pin, and a head that names an unknown committee has that server asked within a hearing's cover. Nothing on an endless stream answers a hearing, so a late reader always asks.
+- A server leaves `total` out while it is catching up, or lacks a block that could have been certified before it started.

@@ -75,3 +75,38 @@ At the million, one bad mirror adds 0.15 s to the longest lag, which is all that
 ## What is left
 
 A rank changes only with a stream's next request, so a dead first mirror costs 55 ms for up to a minute ([CK2](bugs/CK2-bad-mirror-keeps-its-rank.md)). The old roles changed within three rounds, at the price of short requests.
+
+## The ten rules
+
+These are the rules by which the shipped clients follow the beacon, so that a crowd of them cannot overload the mirrors. No verifier needs them, so [the specification](../docs/SPEC.md#following-the-beacon) has only their outline.
+The times are for a period of 2 s, and [the transcripts](../docs/vectors/README.md) in `clients/feeds.json` are exact.
+
+To *dial* a mirror is to open a stream from it. A *pinned* mirror is one that the client's user has chosen to trust, and
+a [hearing](../docs/SPEC.md#hearings) compares what the mirrors hold.
+
+1. **Feeds.** Keep a *feed* from every listed mirror, which is a compact stream or a lease ([section 14](../docs/SPEC.md#14-datagram-leases)). Take each round from the first copy that verifies. Shuffle the list once, with a pinned mirror first.
+
+   A feed's *rank* is its place there, less the feeds before it that are lost or behind, and the dials that it has overtaken. A stream that brings three new rounds in a row takes the first place after any pinned one. Among full mirrors (rule 4), older streams come first.
+2. **Streams.** Ask a stream for three events at a time until it keeps up, and then for 16 to 30. Give it up if it lies, is silent for 2.75 s, or repeats itself in a long request while it lacks a round.
+
+   The TypeScript client opens an endless stream instead, with `seals=true`, unless the mirror answers 400. It keeps that while it repeats itself, until it lacks the rounds of 90 s.
+   After each 16 to 30 events, it replaces one that should gain or lose rank 0, if another is sound and no mirror is full.
+
+   If a head does not come, or an endless stream falls silent after its first burst, use `count=1` until an answer shows that nothing buffers. A mirror's first dial gets 12 s, and later ones 2.5 s. The limits grow with the time that its last dial took.
+3. With no feed, *hurry*: dial one mirror, and the next when that refuses or has taken about 600 ms, with at most three under way. Once one has answered, *join* the others at random within 5 to 13.5 s,
+   or 10 s later while a dial is under way. A connection that a hearing has left is used at once.
+
+   An *outage* is the loss of all streams after a round. A mirror that was down gets three times as long before the next is dialled. At the next round, hang up on the other handshakes, unless a read or a hearing needs them, and at most once in 16 s.
+   Then join one mirror at a time, beginning 1.5 s sooner than at a start. After each dial, wait about twelve times as long as it took beyond that mirror's quickest, or 8.5 s if that is less. This puts no mirror off by over 11.5 s.
+4. Join a lost mirror again after about 2 s, and double that up to 16 s. In a hurry, wait an eighth as long. A mirror that soon cuts a stream of rank 2 or more is *full*, and its pause grows eightfold, up to 5 minutes.
+5. When a round is 500 ms overdue, or 2 s with no feed, *search*: dial every mirror that has no feed, and again every 3.5 s. A mirror that has refused since the round was due, or cut its stream while that was overdue, has its 3.5 s from then. One that had no stream at the last round, and has not been dialled since, never has more than the 500 ms. Open anew each stream that is behind or has shown nothing. A mirror that has been full twice may wait 2.1 s longer.
+6. A request can be stuck though its mirror is well. So read the overdue round once from the mirror of the last sound stream, and from the best two after 6 s without a round.
+   Beside an endless stream, read it again after each 16 to 30 repeats. If no round has come at all, read a due one after the first three too.
+7. **Leases.** Take a lease wherever one is offered, and close the stream after three copies have come by datagram, unless a hearing needs it. Renew all leases together within 20 s. After seven asks in vain beside a stream, wait ten minutes.
+8. Ask again for a lease that is silent for 2.75 s, later places later, with pauses that double from 250 ms to 16 s, or to 2 s while a round is overdue. Dial too after seven asks in vain, or after two while one is.
+
+   With at most two sound feeds, ask once a round is 250 ms overdue. Fetch skipped rounds from the mirrors that gave a later one, in waves of one, one, two and all, 250 ms apart. If two fetches by datagram go unanswered, read the whole gap over HTTP.
+9. **Reads.** A caller's read goes out in such waves too, unless a feed has given its round or is about to. A repeat is never a mirror's answer to a read. The TypeScript client takes no leases, and has [rules of its own](../js/README.md#read-rounds) for reads.
+10. The Go client does not count the time for which its own process is stopped or waits for a core.
+
+If a mirror has said that it stops, and the next round is then 0.1 s late, the Go client asks two such mirrors for a lease.

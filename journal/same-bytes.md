@@ -48,3 +48,9 @@ Looking for other ways to make a client work for nothing found three:
   at a time, and stops at the first success.
 - A true transcript of another round, or with one false name, was refused only after its costly check. Those come first now.
 - Two megabytes of `{},` decode to 700,000 members. A document may now have about 16,000 values.
+
+## When a client asks for a seal again
+
+A client [requires a round's certificate to be the one in its seal](../docs/SPEC.md#10-http).
+If the two differ, our clients ask that server for the seal again, and take it only if it is valid and has the same headers, as after a resume.
+Before they build a round from a [copy](../docs/SPEC.md#streams), they also ask again if the next seal refutes theirs, or if they read theirs before a halt and have no next one.

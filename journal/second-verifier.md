@@ -59,3 +59,17 @@ workers might do it, at the price of a second hash to audit. We left such lists 
 - **A conflict stops a reader for good,** because no rule can say which side is the true one.
 - **Every new seat's keys are checked,** since one rogue encryption key would read every secret. A quorum keeps its keys so that one bad batch cannot halt the chain.
 - **A renewal's `follows`** makes a renewal after a theft end any that was planned for a later term. Its version prevents replays, and allows four changes a term.
+
+## Shortcuts for a verifier
+
+None of these changes a verdict of [the specification](../docs/SPEC.md).
+
+- **A genesis (section 3).** Steps 5 and 7 to 9 are nearly all the cost, so check the hash first. The pairings of steps 7 and 9 may be summed into one equation, under secret random weights of 128 bits. The hash binds every byte, so a reader that has once accepted a genesis may skip those four steps when it meets the same hash again.
+- **Certificates (section 4).** Every round of an epoch has the same header and certificate, so a verifier may remember that the pair passed step 4.
+- **Mixing (section 6).** Mixing needs only additions. Copy the V_k to a list x. Then, once for each j in turn: for k from q − 2 down to 0 add x[k + 1] to x[k], and take x[0] as the V at position j.
+- **Shares (section 7).** All rows may be tested in one equation, by summing their C_i, V_k and R_k with secret random weights. The weights are needed, since errors in two rows can cancel in a plain sum.
+- **Tiles (section 8).** Step 4 costs only two pairings for any number of rounds: draw a secret random weight w of 128 bits for each, and check that Σ w·S opens Σ w·V. Every S and V must still be tested for its group. A long list of pairs (S, V) on the curves may first be replaced by the sums of at least 80 secret random subsets. If a batch fails, single checks find the forgery. Go takes 128 subsets, and TypeScript 80.
+- **A lineage (section 11).** A reader that is fetching may pass over a handover whose next committee it knows already, unless it needs the changes. It must then keep nothing of that handover, whose certificate it has not checked.
+
+A brief genesis leaves most steps to the members, as a brief handover does with its keys. That is safe because a hash that any honest founder gave has passed them all.
+Whoever can plant another hash can as well make a sound genesis of keys that they hold.

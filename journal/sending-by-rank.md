@@ -66,3 +66,21 @@ The price is behind a balancer, where a mirror that is cut off keeps its streams
 
 ## Floods
 `lab/scripts/floods.sh` had 5,000 long polls on two cores. Their lag p99 was 70 ms before and 54 after with no flood, 59 and 77 under pipelined requests, and 73 and 74 under hellos. We did not measure later ranks under a flood.
+
+## The order of streams, in full
+
+[The specification](../docs/SPEC.md#streams) gives what a client may rely on. This is the whole of what a server does.
+
+- `role` is `first`, which is the default, `second` or `further`. A server writes a new round to all first streams and long polls at once. It writes to second streams from 120 to 200 ms after
+  it has finished with those, and then to further streams as fast as it can.
+  With a period under 2 s, those times are 6% and 10% of the period. Rounds that are stored already are sent at once in any role.
+- A full server [makes room](../docs/SECURITY.md#what-a-stranger-can-cost-a-mirror) by closing the newest further stream of the network that has the most, or else a second stream that has lasted for 3 s.
+  A client that still has a stream should be in no hurry to replace either.
+- A server writes a new round in order of rank. It begins rank 0 at once. Counted from the end of that, each of ranks 1 to 7 begins another 55 ms later, or a 36th of the period if that is less. The rest follow rank 7 with no pause.
+  These pauses end when a stream's repeat would be due. On full cores, ranks from 2 on give way to reads until they are 300 ms late. Reads wait for a rank that is 450 ms late, as they do for rank 0. A full server treats rank 1 as a second stream and higher ranks as further ones, and closes the last rank first.
+- If a mirror's upstreams fall silent, its compact streams go on, and it takes new ones that say where they start.
+  It still ends and refuses them while it knows that it is behind.
+- A stream without `count` ends only with its connection. A server that is catching up sends no heartbeat, and refuses a new stream wherever that would start.
+- An overloaded server answers 503 for large documents, such as transcripts.
+- The head comes with the headers, and again as soon as the committee changes.
+- With `seals=true`, a copy comes after its block's seal, and after the next seal if the server has that. The seal after those two comes in the middle of each period, with as few pieces at a time as get it through in one block. So streams that have caught up all get the same events.
