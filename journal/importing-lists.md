@@ -131,3 +131,22 @@ The field is left out if only known titles were, so a simple table or pasted nam
 **The costs:** a checker with the ID but no plan cannot guess such a layout, so it goes by the root, and a wrong list is then amber where it was red.
 Go and TypeScript gave the same field for 25 of 26 sample files. The other was Shift JIS read as Windows-1252, whose unassigned bytes they decode differently, so there only the plain list passes in both.
 Beside a public list, the rest of a file can be guessed if all of it can, such as one column of yes and no for ten people.
+
+## Every doubt, and its flag
+
+A refusal names the flag that answers it, so [the manual](../docs/LISTS.md) no longer has this table. All doubts are shown together, and a column is given by its title or its number.
+
+| in doubt | answer |
+| --- | --- |
+| The file is not in UTF-8, and has no byte order mark. | `--encoding windows-1252`, or another |
+| The workbook has several sheets. | `--sheet NAME` |
+| A text file may be a table. | `--separator ,` or `--format text` |
+| A table's first row has no known title, such as Name or Email, or only one that comes again below or may be a role, such as Player. | `--header ROW` or `--header none` |
+| Several columns may hold the name, or another column tells rows of one name apart. | `--name-column`, once for each part |
+| A column may hold tickets. One titled `weight` does, unless another could too. | `--weight-column`, which also takes `none` |
+| Tickets may stand beside the names, as in `Ann Lee x3` or `Ann Lee (3)`. | `--weight-column in-name`, or `none` |
+| A column may hold a bracket's seeds. One titled `seed` does. | `--seed-column`, which also takes `none` |
+| `2.000` may be 2 or 2000. | `--decimal-mark .` or `,` |
+| A name is on several rows, perhaps in another case. | `--repeats add` for a row for each ticket, `once`, or `apart` |
+| The first or last row looks like a name, but may be a header or a footer. | `--keep-row N` or `--drop-row N`. `--doubtful-rows drop` does not answer this. |
+| A row may not be an entrant, as the manual describes. | `--drop-row N` or `--keep-row N`; for all, `--doubtful-rows drop` or `keep` |

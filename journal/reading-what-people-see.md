@@ -39,3 +39,16 @@ Measured by `go test -v ./draw/importer -run Generated`, on 300 lists for each c
 | 8 | 3.7% | 1.3% |
 | 30 | 0.3% | 2.3% |
 | 100 | 0.0% | 2.0% |
+
+## What counts as a disguise
+
+In [a workbook](../docs/LISTS.md#a-workbooks-cells), each of these is read as it is stored, and its row counts as hidden:
+
+- a name or tickets in a format that hides, scales or adds to it, such as `;;;`, `#,##0,` or `"Not "@`;
+- tickets whose format adds another word than in most rows, such as `0" thousand"`;
+- a name or tickets that are struck out, tiny, hatched, or in nearly the colour of their cell;
+- a name or tickets under a picture, or under a conditional format that could hide them, whatever its condition.
+
+An import does not draw the sheet, so it misses other disguises. A workbook's plan binds its bytes, so a checker who has the plan notices a row that was hidden or disguised afterwards.
+
+A plan of an earlier release is still checked by that release's rules, which do not bind a row of formulas with no stored value, but show it as left out.
