@@ -97,3 +97,15 @@ We thought of noting an orderly end in the mark. But the next start would have t
 | A full disk at a take-over | It fails and names the cause, so room must be made first. |
 
 Of 18 ways to break `check` in the two languages, nine passed its tests, which now catch all.
+
+## An office's timing and marks
+
+[The registry's page](../docs/REGISTRY.md#an-office) has the files of batches and slips. This is the rest of what an office does with its folder.
+
+- It cuts its batch one second before each block is begun. While two of its claims await their stamps, it cuts only every 16 blocks. A file `waiting/NAME.jsonl.N.last` says that a batch has ended at N draws.
+- It cuts a slip 3 s before that closes. If no postmark comes within 2 s, the plans move to the next slip, with new numbers. After two slips in a row whose numbers are said to be used, it goes on from 65,536 times the round.
+- It marks its folder with a file `original-INODE-BIRTH`, with the birth in nanoseconds, or 0 to match any. A folder with another's mark is [a copy](../docs/guides/tickets.md#backups-and-standbys).
+  The mark has `mount`, which is Linux's boot ID and the device, and `since_ms`, when batches were found under a new mount.
+- After a reboot, a new mount or a take-over, it lets the seller go first: it holds back the claim of a recent batch that was left open for four blocks, and at least 15 s. On systems other than Linux it does so at each start.
+  Closing an office leaves no batch open, and new sales never wait for this.
+- In a standby it reads a short batch again after a minute.

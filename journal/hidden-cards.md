@@ -26,3 +26,10 @@ and could not prove that a server owed a secret. Ed25519 is checked as everywher
 
 ## What is left
 A server that walks away gets a new deal, if the rules give it one. With k free retries of an even game it wins 1 − 2^−(k+1). No protocol between these parties can stop that, so the guide tells studios to count it as the server's loss.
+
+## How the libraries catch a slow clock
+
+The user's clock decides [a round's deadline](../docs/GAMES.md#4-the-deadline).
+The libraries then ask for the latest round, and refuse if there is no current one. They also refuse if its due time, less the wait for it or 2 s if that is less, is not before
+the deadline. They also ask every mirror, at most every 10 s, and add to the clock whatever any round proves it to be slow by.
+That catches a clock that is far behind, unless all the mirrors that answer within a second are just as far behind.

@@ -43,3 +43,11 @@ A separate review inside the project, by reading, found no break of the scheme. 
 ## What is not known
 The assumption is new, and unreviewed. The obvious attack pairs the public encrypted shares with U: e(C_i, U) is e(p(i)·h, U) times e(g1, g2) to the power ρ·dk_i·t.
 Removing that factor from R, êk_i and U is the bilinear Diffie-Hellman problem. That is a reason to hope, and no reduction.
+
+## Why the assumption is enough
+
+[The assumption](../docs/GAMES.md#what-a-lock-rests-on) is that somebody who cannot find S cannot find e(S, U).
+With hashes as random oracles, it hides the secret. Deriving t from the secret is the transform of Fujisaki and Okamoto, so only one who knows
+a secret can make a stanza that opens, and opening other stanzas for an attacker teaches it nothing.
+
+A handover changes nothing for a file, since the committee that sealed a round also opens it. Nor does a resume, which replaces a block that is not sealed.

@@ -43,6 +43,25 @@ A fifth table would have slowed the scrub of the others, so it now reads 5 MiB a
 
 An empty block has a record too, which is the 2.2 GB. Without one, the store could not tell an empty block from a lost record unless it read two seals.
 
+## The pool's rules, in full
+
+No checker needs these, so [the registry's page](../docs/REGISTRY.md#6-how-a-claim-reaches-a-block) has only their outcome.
+
+Every member and mirror has a **pool** in memory, which holds up to 1,024 claims. A pool refuses a claim
+whose ID is taken, or whose window is over or more than two blocks away. A member without a seat refuses every claim, as does a retired mirror.
+
+A pool has a line of claims for each organiser listed with `--organiser`, and one for each network that other claims come from. Listed lines are served first, and lines of one
+kind take turns. When the pool is full, the longest line makes room. A claim that is sent again from a network with a shorter wait moves to that line.
+
+For each block, a mirror hands its first 128 claims to two upstreams each, from among those that have given it one of the last three rounds.
+One is the first of those, and the other changes from block to block. A claim that two blocks have left out goes to all of them, up to 32 claims for each block.
+
+A member [offers 32 to the maker of the block](../docs/PROTOCOL.md#registering-draws), who takes the front of each offer, then its own listed organisers, and then the rest.
+If more are waiting, its first claim stays first and it draws the others at random, listed ones before the rest. So claims may be registered out of order.
+
+So whenever an honest member makes a block, each of 120 seats gets at least one place in it, and an honest seat gives that place to a listed
+organiser. Keys cost nothing, so three claims a second can fill every block, and an organiser whom nobody has listed can then be crowded out.
+
 ## A wrong guess
 
 A pool refuses a claim whose window is more than two blocks off. So I expected that after a long halt, the backlog would run through the whole window before
