@@ -201,7 +201,7 @@ Many entries below are marked with their version. The older ones may use [names 
 
 ## Reading it
 - [What each version changed](versions.md)
-- [What the promises traded](promises-traded.md)
+- [What the promises traded](promises-traded.md), and [where each came from](promise-sources.md)
 - [Where the documents disagreed](contradictions.md)
 - [Remainders that no test shows](remainders.md)
 - [Folders and names, and the product's size](folders-and-names.md) (version 2)
