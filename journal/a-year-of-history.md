@@ -40,3 +40,13 @@ None of 915,679 answers was wrong or refused.
 On eight cores TypeScript used 68 s of CPU, where one core needed 27. So its threads waste more than half of their work, and we have not found out how.
 
 **The export, `verify` and Go's kept lineage meet their goals. The rest miss.** Only two misses have a roofline behind them: transcripts, while a second library confirms each guess, and a new TypeScript client on one core.
+
+## Following the guide as a newcomer
+
+Each command of [the guide](../docs/guides/history.md) was run as written against a fresh `tallyglass devnet` of 7 members, at `68920fde`, and so was that of [the regulator's guide](../docs/guides/regulator.md), which no test runs.
+
+- **At once, three of the six commands before "Serve it" failed,** each with status 2. `export` said when its first tile would come, and `verify` that there was no export. `audit --to 100` said only `the seal of height 3: … status 404: "height 3, from epoch 24 on, is not sealed yet"`, which does not tell a newcomer that round 100 is still to come. That message is not mended. The guide warned of the wait only for `export`, and now names both.
+- **After 269 s all passed,** as did serving the folder with Python and reading it back. `last proof` was the `sha256sum` of `get 120`. A changed byte in a tile gave status 1 and the file's name, and the next `export` fetched the file that had been moved away.
+- **`--to` with today's date is refused,** since it means the end of the day. The guide now says so.
+- **The regulator's command could not run before 2030,** because it asked for that year: "the claims here end at …, before the first time that was asked for". It now has no dates. It then listed the one draw as `valid`, from the mirror and from an export with `--claims`.
+- The Python server in the guide listened on every address. It is now bound to 127.0.0.1, and was tried so.

@@ -62,3 +62,18 @@ A day from `watch --json` verifies in 6.9 s on the same cores, since its opening
 
 Two things were found only by trying. `export` first asked for the latest round, which a server refuses while it catches up, although it has all the past.
 And the first test of `--archive` passed with the feature taken out, since its upstream did not really lack anything. It now has a control.
+
+## What `verify` prints
+
+[The guide](../docs/guides/history.md) explains only the lines that can mislead. These are all of them.
+
+| line | meaning |
+| --- | --- |
+| `valid`, `due` | The rounds that the folder proves, with no gap. See that they are all that you need, since a shorter export is valid too. |
+| `last value`, `last proof` | The randomness of the last of them, and the SHA-256 of that round as `get` prints it. |
+| `chain`, `began`, `founders` | The chain's hash, and the start and first operators that it fixes. Operators choose their own names, so only their published word ties the hash to real organisations. |
+| `signers` | Who signed the rounds. They are signed in batches called *epochs*, each by exactly 81 of 120 operators, so one who is absent has not dissented. |
+| `committee` | The hash of the members and keys that signed the last round. |
+| `unchecked` | What no offline check can know. |
+
+Each round's proof hashes all before it, which is why comparing the last one settles the whole folder. Every command uses all cores, and a mirror half. An audit that has gone on after an interruption says `resumed`.

@@ -63,3 +63,39 @@ A checker who adds the organiser's spreadsheet gets green only if importing it g
 - **The record takes as many pages as it needs.** One page cut 63 of 100 winners. The verdict and the facts come first, so they are still on one.
 - **The tests take turns.** A draw can no longer close in the past, so a test waits for a whole minute to begin. Tests give up the browser meanwhile, and so wait together.
   That alone made the file slower, 302 s against 228, since every open page painted its moving bar in software. With reduced motion it took 244 s. With two files at a time, 91 tests take 410 s, where 72 took 515 (one run each, on 3 cores; other work shared them in the slower runs).
+
+## What the page shows, case by case
+
+The page explains these cases itself as they arise, so [the guide](../docs/guides/browser.md) leaves them out.
+
+**Registering**
+
+- A closing time that has passed is refused. The link and the ID come at once, but if the browser's clock and the beacon disagree, the page first has the operators confirm the time, which takes about two minutes.
+- The page gives the exact times between which a plan can be registered. One that is registered late is drawn about seven minutes afterwards. A mirror could accept a plan and then drop it, which is why the guide says to try another.
+- A new draw's link is saved as `NAME-link.txt`, or `NAME-link-without-names.txt` if the list is private. What is inside a link comes after its `#`, which browsers do not send to servers.
+- The organiser can choose the columns of the name and of the tickets, or give everybody one ticket. The printed record has no other row of the organiser's file than those of the result.
+- The page announces a lotto's ID by itself. Each draw of a series has a code in place of an ID, and the series' link leads to them all.
+
+**Looking up**
+
+A typing error is refused, and never taken for another draw. The page always shows the closing time.
+
+| answer | meaning |
+| --- | --- |
+| not registered yet | The mirror shows no plan for this ID so far. If the mirror's answer is old, the page says so, and you should ask another. |
+| void | No usable plan was registered in time, so this ID will never have a result. |
+| registered | Nothing can be changed any more, and the page counts down to the draw. |
+| drawn | A lotto shows its numbers, and a raffle shows which places on its list won. |
+
+A raffle shows the winners' names once it has the list. If entrants hold different numbers of tickets, even the places need the list. With your proof of entry, it says whether your place won.
+
+A ticket of a series, or of a studio's *batch* of draws, has a code, which goes into the same box. For a batch, add the ticket's receipt too. Without that it is *withheld*, and the page shows in amber the only result that its file allows.
+A code of another chain is never called void: look it up at that chain's mirror.
+
+With a private list, everybody sees which entries won, such as *Entry 118*. A lotto's player who adds their proof is told how many numbers they have right. A red verdict shows no result.
+
+The verdict covers every file that you add, in whatever order. The page lists them, and names one that it refuses, which you can then remove. If you add another draw's receipt after a
+sound one, it puts the earlier files away with their ID, and says so. The organiser's own spreadsheet serves as the list if it gives the same names and tickets, and the page then shows which of its rows were left out, or count though they are hidden.
+If any other cell has changed since the plan was made, or a workbook has been saved again, the verdict is amber, and you need the plain list.
+
+If a plan reached the chain only after its closing time, and its ID was not announced there before, the page is amber until the visitor presses **I had this ID before its closing time**.
