@@ -150,3 +150,8 @@ A refusal names the flag that answers it, so [the manual](../docs/LISTS.md) no l
 | A name is on several rows, perhaps in another case. | `--repeats add` for a row for each ticket, `once`, or `apart` |
 | The first or last row looks like a name, but may be a header or a footer. | `--keep-row N` or `--drop-row N`. `--doubtful-rows drop` does not answer this. |
 | A row may not be an entrant, as the manual describes. | `--drop-row N` or `--keep-row N`; for all, `--doubtful-rows drop` or `keep` |
+
+## A text list that looks like a table
+
+Our checkers say so when a plan reads such a file as whole lines. No verdict depends on it, but [the vectors](../docs/vectors/README.md#draws) mark these files.
+A text list is `table_like` if each of its first 20 names holds the same one of `,`, `;` and `|`, or if the first is a common title such as `Email`.
