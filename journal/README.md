@@ -206,7 +206,7 @@ Many entries below are marked with their version. The older ones may use [names 
 
 ## Reading it
 - [What each version changed](versions.md)
-- [What the promises traded](promises-traded.md)
+- [What the promises traded](promises-traded.md), and [where each came from](promise-sources.md)
 - [Where the documents disagreed](contradictions.md)
 - [The open bugs in full](open-bugs.md)
 - [Remainders that no test shows](remainders.md)
