@@ -847,6 +847,7 @@ These pages are kept as they were written. Each names the commits that it measur
 - [What the promise check and the outside checker found](results/promises.md)
 - [Fault scenarios at 120 members](results/scenarios.md)
 - [Beside the release, the baseline, Nchan and nginx](results/side-by-side.md), and [the figures before that](results/before-side-by-side.md)
+- [Every figure before the whole target was run](results/before-the-whole-target.md)
 - [Changes of members and keys](results/handovers.md)
 - [Registering draws under faults and floods](results/draws.md)
 - [One member under siege](results/siege.md)

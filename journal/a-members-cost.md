@@ -6,7 +6,7 @@ At 300 members on 16 cores the lag p99 was 735 ms, and we wanted 100. The maker'
 
 Unless it says otherwise, a figure is measured, with real members on virtual EPYC cores. Runs on 32 cores had the machine to themselves. Runs on one or four cores
 shared a busy machine, where **one build's times differ by up to half from run to run.** So there we go by shares of a profile, which are steadier.
-[The results](../docs/RESULTS.md#a-members-cost) have the present figures.
+[The results](results/before-the-whole-target.md#a-members-cost) have the present figures.
 
 ## Where the time went
 This is `perf` over all 120 members on 32 cores, in the benchmark's 15 rounds, which hold one whole block. A round cost 36.4 ms.

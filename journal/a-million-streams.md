@@ -37,7 +37,7 @@ No real client missed a copy or lost its stream. Visits that got no round were 3
 **In C's loss the keeper reset seven streams as behind.** We have not traced that. Run E, at 700,000, and F's quiet phase were cut off by our time limit, and gave no lag.
 
 A stream took 1,047 to 1,057 bytes of the keeper and 150 of the kernel. After churn, the whole keeper had 1,175 MB at most.
-Nchan was not in these runs. [On another rig](../docs/RESULTS.md#beside-nchan-and-nginx), with 15,000 clients, its copy cost 15.9 to 20.0 µs.
+Nchan was not in these runs. [On another rig](results/before-the-whole-target.md#beside-nchan-and-nginx), with 15,000 clients, its copy cost 15.9 to 20.0 µs.
 
 **Phantoms flatter.** With a million real clients and no seal, a copy cost 1.30 µs to send and 6.23 to receive, and lag p99 was 1,098 ms.
 Their acknowledgements probably come singly, and each wakes a thread. A real card would gather them, but that is not shown.

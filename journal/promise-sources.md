@@ -95,7 +95,7 @@ Anything else names the test that must cover the row, or the rest of it.
 | P84 | REGISTRY 7 | `TestABuyerRefusesAClosedOrUnsignedTicket`; `TestABuyerTakesASeriesOnlyOnceItIsRegistered`; `TestEveryTrickWithTicketsGetsItsAnswer` |
 | P85 | REGISTRY 7; guides | record for faults of the servers; `lab/offices`; `TestTheStampDecidesAmongCopiesOfABatch`; `TestTicketsOutlastLostClaimsAndARestart`; `TestNoTicketLeavesUnsaved`; `TestACopyRegistersAndSellsNothing`; `js/test/original.test.js`; `js/test/live/tickets.test.js` |
 | P85a | REGISTRY 8 | `TestEveryTrickWithPostmarksGetsItsAnswer`; `TestABuyerRefusesARetiredCommitteesPostmark`; `TestOneMirrorOfThreeCannotVouchForRetiredKeys`; `js/test/postmarked.test.js` |
-| P85b | guides | `TestEveryOrderGetsOneTicket`; `TestAnOrderHasOneTicketThroughCrashes`; `TestNoPostmarkedTicketLeavesUnsaved`; `TestAnAuditShowsAHiddenOrChangedSlip` |
+| P85b | guides | `TestEveryOrderGetsOneTicket`; `TestAnOrderHasOneTicketThroughCrashes`; `TestAWriteThatCannotBeTakenBackGivesNoSecondTicket`; `TestNoPostmarkedTicketLeavesUnsaved`; `TestAnAuditShowsAHiddenOrChangedSlip` |
 | P85c | PROTOCOL | `lab/model`; `lab/sim`; `tallylab chaos bad-postmarks` |
 | P85d | PROTOCOL | `tallylab chaos postmarks bad-postmarks`; `tallylab bench --tickets` |
 | P86 | REGISTRY 2, 7 | `TestAnIDIsVoidOnlyIfEveryChainSaysSo`; `js/test/ticket.test.js`; `cmd/tallyglass/testdata/guide_tickets.txt` |

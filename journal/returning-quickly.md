@@ -83,7 +83,7 @@ In the machine's simulation their lag falls from 214 ms to under 60. The mirror 
 
 ## At full size
 
-[The results](../docs/RESULTS.md#coming-back) have the commands. Each was run once, and the host took 13 and 22% of the machine in two of the three runs. So those show neither that a target holds nor that it cannot.
+[The results](results/before-the-whole-target.md#coming-back) have the commands. Each was run once, and the host took 13 and 22% of the machine in two of the three runs. So those show neither that a target holds nor that it cannot.
 The release a16f3d4 was measured by `chaos kill-all` and `long-halt`, on 16 cores with shaped links, at 6 s and 21 rounds a second. The methods differ.
 
 - **All restart.** A mirror was on time after 7.5 and 2.0 s. In the first, 1.6 s lay between the first member's start and the last one's. Before `Hurry`, on a quiet host, the next round had come after 2.7, 2.6 and 2.6 s.

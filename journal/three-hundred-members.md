@@ -19,7 +19,7 @@ One process cannot say, since nothing proved that LB1 was that run's only fault.
 **That run has not been made, so the question is open.** It needs about 836 cores for 27 minutes.
 
 ## How the runs were made
-[The results](../docs/RESULTS.md#larger-committees) have the commands. Every member was a real process, and there were no stand-ins. The attack `all-and-pieces` is `everything`
+[The results](results/before-the-whole-target.md#larger-committees) have the commands. Every member was a real process, and there were no stand-ins. The attack `all-and-pieces` is `everything`
 with spoiled, forged and withheld relays. It has no maker whose pieces disagree: that is `bad-pieces`, which we did not run at these sizes.
 
 The hosts were virtual machines with EPYC cores, joined by tunnels that use those cores. Their clocks agreed only within tens of milliseconds. TCP used BBR.

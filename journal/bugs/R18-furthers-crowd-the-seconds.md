@@ -10,6 +10,6 @@ as many, began after 200 ms whether or not the seconds were done. On a busy serv
 
 **Fix.** One goroutine serves an item's seconds, and then its further streams. The test fails without that.
 
-**Cost.** If the seconds run late, the further streams wait for them. [The results](../../docs/RESULTS.md#the-promise-check) have the runs since.
+**Cost.** If the seconds run late, the further streams wait for them. [The results](../results/before-the-whole-target.md#the-promise-check) have the runs since.
 
 For another tester, with 1,600 streams at a mirror that was not overloaded, second streams had their rounds after 119 to 203 ms, and further streams always after them.

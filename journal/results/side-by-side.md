@@ -28,7 +28,7 @@ The baseline's stolen share is over its whole run. We did not find out why the r
 
 ## Waiting clients
 The release had long polls: `--members 120 --mirrors 8 --warmup 14s --rounds 12`, with a lookahead of 176 s for 1,000 waiters and 172 s for 40,000.
-The present code had leases, by [the command for a million](../../docs/RESULTS.md#a-million-clients-on-leases), with a warm-up of 18 s for the smaller crowds.
+The present code had leases, by [the command for a million](before-the-whole-target.md#a-million-clients-on-leases), with a warm-up of 18 s for the smaller crowds.
 
 | waiters | lag p50 | lag p99 | the median round's p99 | real Go clients' p99 | mirrors' cores | stolen, % |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -43,7 +43,7 @@ The release's reads had a p99 of 430, 852 and 1,262. Its runs with 1,000 waiters
 The million's slowest client took 320, 332 and 324. [Its earlier runs](../a-million-clients.md) had 30 rounds and a busier host, so the gain over those is not shown to be the code's.
 
 ## The target at once
-This is one run on the first machine, by [these commands](../../docs/RESULTS.md#the-whole-target-at-once). The machine was 60% busy, and 0.5% was stolen. The faulty members were dead, and none colluded.
+This is one run on the first machine, by [these commands](before-the-whole-target.md#the-whole-target-at-once). The machine was 60% busy, and 0.5% was stolen. The faulty members were dead, and none colluded.
 
 | measure | p50; p99; the most |
 | --- | --- |
