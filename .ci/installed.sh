@@ -62,10 +62,17 @@ printf '#!/bin/sh\necho "$*" >>/trial/calls\nexec systemctl.real "$@"\n' | insta
 echo 'APT::Install-Recommends false; APT::Get::Assume-Yes true;' >"$root/etc/apt/apt.conf.d/trial"
 as_root() { PATH=/usr/sbin:/usr/bin TMPDIR=/tmp chroot "$root" env -C /trial bash -euo pipefail -c "$1"; }
 
+# An earlier program would go on running in its units, so it must make way first.
+as_root 'rm -f /usr/local/bin/tallyglass; install /dev/null /usr/local/bin/tallyglass'
+if as_root "$(documented Install)" >"$scratch/hidden.log" 2>&1; then false; fi
+as_root "test ! -e /usr/bin/tallyglass; $(grep -m 1 -o 'ln -sf [[:print:]]*' "$scratch/hidden.log")"
+
 as_root "$(documented Install)"
 as_root 'dpkg --verify tallyglass; test ! -e /etc/tallyglass -a ! -e /var/lib/tallyglass; id tallyglass tallyglass-{mirror,keeper}'
 [ "v$(as_root "dpkg-query -W -f '\${Version}' tallyglass")" = "$RELEASE" ]
 cmp "$root/usr/bin/tallyglass" "$image$entry"
+as_root 'cmp /usr/{local/,}bin/tallyglass'
+[ "$(as_root 'ls /usr/lib/systemd/system/tallyglass-*' | wc -l)" -eq 5 ]
 complaints=$(as_root 'systemd-analyze verify /usr/lib/systemd/system/tallyglass-*' 2>&1) # it only warns of an unknown setting
 if grep tallyglass <<<"$complaints"; then false; fi
 
@@ -101,5 +108,5 @@ for step in remove purge; do
 	as_root "dpkg --$step tallyglass"
 done
 diff <(echo "$before") <(kept)
-grep '^stop tallyglass-member' "$root/trial/calls"
+[ "$(grep -c '^stop tallyglass-' "$root/trial/calls")" -eq 5 ]
 [ -z "$(as_root 'find /usr/bin /etc/systemd /usr/lib/systemd -name "tallyglass*"')" ]

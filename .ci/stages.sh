@@ -297,15 +297,34 @@ stage_web() {
 	TALLYGLASS=../bin/tallyglass npm test --prefix web
 }
 
+# refused SCRIPT ARGUMENT... checks that a script of the release takes these for a mistake.
+refused() {
+	local status=0
+	"deploy/$1" "${@:2}" || status=$?
+	[ "$status" -eq 2 ]
+}
+
 # What operators install. The two Go tests also use promtool, now that it is there.
 stage_deploy() {
 	stage_build
 	promtool check config deploy/prometheus/prometheus.yml
 	promtool test rules deploy/prometheus/*_test.yml
 	go test -count 1 -run 'TestOperating|TestEveryDashboardQueryParses' ./cmd/tallyglass
-	local arch
-	arch=$(dpkg --print-architecture)
+	local units unit complaints arch
 	in_memory
+	units=$(mktemp -d)
+	for unit in deploy/systemd/*.service; do
+		sed "s|/usr/local/bin/|$PWD/bin/|" "$unit" >"$units/${unit##*/}" # the program must exist
+	done
+	complaints=$(systemd-analyze verify "$units"/* 2>&1) # it only warns of an unknown setting
+	rm -r "$units"
+	if grep tallyglass <<<"$complaints"; then false; fi
+	check refused deb.sh amd64 arm64
+	check refused image.sh amd64 arm64
+	check refused packages.sh 0.0.1
+	check refused release.sh v0.0.1
+	check refused release.sh '' linux/amd64
+	arch=$(dpkg --print-architecture)
 	deploy/deb.sh "$arch"
 	deploy/image.sh "$arch"
 	lintian --allow-root --fail-on error,warning "dist/tallyglass-$(<internal/sys/version/VERSION)-linux-$arch.deb" &

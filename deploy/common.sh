@@ -6,9 +6,12 @@ umask 022
 export LC_ALL=C TZ=UTC
 export SOURCE_DATE_EPOCH=1798761600 # the time of every packed file. A commit's would need git.
 
+# refuse MESSAGE ends the script over a mistake of its caller's.
+refuse() { echo "$1" >&2 && exit 2; }
+
 version=$(<internal/sys/version/VERSION)
 if [[ ${1:-} == v* ]]; then
-	[ "$1" = "$version" ] || { echo "this source is $version, as internal/sys/version/VERSION says" >&2 && exit 2; }
+	[ "$1" = "$version" ] || refuse "this source is $version, as internal/sys/version/VERSION says"
 	shift
 fi
 

@@ -5,8 +5,8 @@
 # shellcheck source=deploy/common.sh
 . "$(dirname "$0")/common.sh"
 
-arch=${1:-amd64}
-[[ $arch == amd64 || $arch == arm64 ]] || { echo "the architecture is amd64 or arm64" >&2 && exit 2; }
+arch=${*:-amd64}
+[[ $arch == amd64 || $arch == arm64 ]] || refuse "name one architecture, amd64 or arm64"
 root=$scratch/root
 
 # put PATH [MODE] packs its input.
@@ -20,10 +20,11 @@ build "$(go env GOHOSTOS)/$(go env GOHOSTARCH)" "$scratch/program" # one that ru
 "$scratch/program" completion zsh | put usr/share/zsh/vendor-completions/_tallyglass
 "$scratch/program" completion fish | put usr/share/fish/vendor_completions.d/tallyglass.fish
 
-# Each server has a second unit, for the chain for draws.
 for file in deploy/systemd/*.service; do
-	unit=usr/lib/systemd/system/$(basename "$file" .service)
-	sed 's|/usr/local/bin/|/usr/bin/|' "$file" | put "$unit.service"
+	sed 's|/usr/local/bin/|/usr/bin/|' "$file" | put "usr/lib/systemd/system/${file##*/}"
+done
+# The chain for draws has its own servers, but no keeper.
+for unit in usr/lib/systemd/system/tallyglass-{member,mirror}; do
 	sed 's|/etc/tallyglass|&-draws|; /^StateDirectory=/s/$/-draws/' "$root/$unit.service" | put "$unit-draws.service"
 done
 put usr/lib/sysusers.d/tallyglass.conf <deploy/debian/sysusers.conf
@@ -45,7 +46,7 @@ size=$(($(find "$root" -type f -exec cat {} + | wc -c) / 1024)) # du's answer wo
 fill deploy/debian/control | put DEBIAN/control
 (cd "$root" && find usr -type f | sort | xargs md5sum) | put DEBIAN/md5sums
 echo /etc/needrestart/conf.d/tallyglass.conf | put DEBIAN/conffiles
-for script in postinst prerm; do
+for script in preinst postinst prerm; do
 	put "DEBIAN/$script" 755 <"deploy/debian/$script.sh"
 done
 

@@ -6,7 +6,8 @@
 # shellcheck source=deploy/common.sh
 . "$(dirname "$0")/common.sh"
 
-arch=${1:-amd64}
+arch=${*:-amd64}
+[[ $arch == amd64 || $arch == arm64 ]] || refuse "name one architecture, amd64 or arm64"
 root=$scratch/root image=$scratch/layout:$version user=65532
 mkdir -p "$root"/{etc/ssl/certs,usr/bin,var/lib/tallyglass{,-mirror}{,-draws}}
 chmod 700 "$root"/var/lib/*

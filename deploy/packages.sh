@@ -5,6 +5,9 @@
 # shellcheck source=deploy/common.sh
 . "$(dirname "$0")/common.sh"
 
+[ $# -eq 0 ] || refuse "this takes only the source's version, $version"
+[ "$(git show HEAD:internal/sys/version/VERSION)" = "$version" ] || refuse "this needs a git checkout in which $version is committed"
+
 module=$(go list -m)
 versions=$scratch/tallyglass-go/$module/@v
 mkdir -p "$versions"

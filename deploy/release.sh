@@ -10,6 +10,7 @@
 
 [ $# -gt 0 ] || set -- linux/amd64 linux/arm64 darwin/arm64
 for target; do
+	[[ $target == ?*/?* ]] || refuse "a target is like linux/amd64, not \"$target\""
 	build "$target" "dist/tallyglass-$version-${target/\//-}"
 done
 list_hashes

@@ -49,9 +49,38 @@ and upgrades, removes and purges it, with every kept file's inode and change tim
 
 **The units ran under systemd for the first time,** by hand, in Debian 12 under QEMU with one emulated core. We set the kernel's clock status as an NTP client would.
 After the guide's ceremony, a member and a mirror ran in their units beside three plain members. `health` passed, `doctor` warned only of the small disk, and `status` showed four members at v0.2.0, waiting for round 1.
-That trial then hung in `apt-get`, and a second one in `setup mirror`. The host's load was 20 to 118 on 8 cores. We suspect needrestart's restarting the trial itself in the first, and starving in the second, but showed neither.
+That trial then hung in `apt-get`, and a second one [seemed to](#the-two-hangs) in `setup mirror`. The host's load was 20 to 118 on 8 cores. We suspect needrestart's restarting the trial itself in the first, and starving in the second, but showed neither.
 So no round was seen under systemd, and the keeper's unit did not run.
 
 A third trial had only a mirror, and ended. Its process outlived a new install and `needrestart -r a`. Without our file, the same command restarted it. A purge then stopped and disabled it, and left its settings and its folder.
 
-Builds in three folders gave the same hashes, one of them with an empty cache and another umask. All were on one machine, and for amd64. Nothing was built for arm64.
+Builds in three folders gave the same hashes, one of them with an empty cache and another umask. All were on one machine.
+
+## An independent trial
+
+It followed the guide in an overlay of the machine, with no systemd running. e9cccf82's own program had set up two members and a mirror there, and the mirror's user was there before, with another group.
+An install, a reinstall, a downgrade, a removal with a masked unit, and a purge changed no kept file's inode, owner, mode, size or change time.
+A build with no `.git`, without root, with umask 077 and with spaces in its folder and in `TMPDIR` gave the same hashes. The package and the image for arm64 hold one and the same aarch64 program, which was not run.
+
+| found | mended | checked by |
+| --- | --- | --- |
+| Beside a program in `/usr/local/bin`, the package installed without a word. The shell and the units went on with the old program, so a rolling upgrade would have seemed done. | `preinst` refuses, and prints the command to run. A warning is lost in apt's output, a failed `postinst` holds up every later apt, and the file is not ours to replace. | `.ci/installed.sh`, which fails on the package before |
+| The package had a keeper's unit for draws, which `setup` refuses to set up. It named the true keeper's `RuntimeDirectory`, which systemd deletes when a unit stops. | It is gone. | `.ci/installed.sh` |
+| `deb.sh amd64 arm64` built only the first. `release.sh "" linux/amd64`, which is the old guide's line with `RELEASE` unset, also wrote a program called `tallyglass-v0.2.0-`. `packages.sh` ignored `0.3.0`. | Each is refused. | `deploy` |
+| `packages.sh` took the name from the working tree, and the contents from the last commit. | It refuses unless they agree. | by hand |
+| Without root, `deploy` no longer checked the units, and passed. | The earlier check is back, beside that of the installed units. | |
+
+`release` checks no less than it did. Its builds still differ in folder, one still starts from an empty cache, and it now compares the package and the image too.
+The image's authorities came through the module proxy into an empty module cache. Every other tool that the two stages call is in `.ci/tools.sh`, or is essential in Debian. That is from reading, and not from a run on a new machine.
+
+Left as it is: if a mirror's user was made by hand with another group, it cannot reach a keeper's socket until it joins the group `tallyglass-mirror`.
+
+### The two hangs
+
+Neither was reproduced. The second trial's whole log shows that `setup mirror` ended. The log stops in the `systemctl enable --now` after it, before the line about the link, which is printed before any unit starts.
+The first trial sent `apt-get` through `tail`, so its log shows neither how far it came nor any question from needrestart.
+
+No script of the package reads its input. An install or an upgrade waits only for `systemd-sysusers` and `systemctl daemon-reload`, and `setup mirror` only for `useradd` and that reload. Two waits are ours, and both end:
+
+- A unit's start waits for the clock until three minutes after the boot, and `systemctl start` prints nothing meanwhile.
+- A removal waits for each server to stop: 20 s at most, or 900 s for a keeper.

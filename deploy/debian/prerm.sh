@@ -3,10 +3,8 @@
 set -e
 
 if [ "$1" = remove ]; then
-	for role in member mirror keeper; do
-		systemctl disable --quiet "tallyglass-$role.service" "tallyglass-$role-draws.service"
-		if [ -d /run/systemd/system ]; then
-			systemctl stop "tallyglass-$role.service" "tallyglass-$role-draws.service"
-		fi
+	for server in member member-draws mirror mirror-draws keeper; do
+		systemctl disable --quiet "tallyglass-$server.service"
+		[ ! -d /run/systemd/system ] || systemctl stop "tallyglass-$server.service"
 	done
 fi
