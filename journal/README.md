@@ -810,7 +810,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PH11](bugs/PH11-second-draw-skips-the-warning.md) | No warning came of more winners than entrants | fixed | a tester |
 | [PH12](bugs/PH12-every-proof-is-not-marked-private.md) | A file with every private name was named like the one to publish | fixed | a tester |
 | [PH13](bugs/PH13-full-stop-and-byte-order-mark.md) | A true link or receipt was called damaged | fixed | a tester |
-| [PH14](bugs/PH14-misread-file-of-an-earlier-plan.md) | A file that an earlier plan misread is called false | fixed | a tester |
+| [PH14](bugs/PH14-misread-file-of-an-earlier-plan.md) | A file that an earlier plan misread is called false | fixed in part | a tester |
 | [WL1](bugs/WL1-every-listed-mirror-emptied.md) | Restored members fork if every mirror that they list was emptied too | fixed | a tester |
 | [ZC1](bugs/ZC1-slow-mirror-lifts-the-guard.md) | A mirror with a slow clock lets restored members fork | fixed | a tester |
 | [ZC2](bugs/ZC2-fast-clock-stops-following.md) | After a mirror's clock was briefly fast, restarted members do not vote | fixed | a tester |

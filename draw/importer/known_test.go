@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"fmt"
 	"testing"
 
 	"tallyglass.example/tallyglass/draw"
@@ -37,6 +38,22 @@ func TestARowInWhiteIsNotDrawnUnasked(t *testing.T) {
 func TestAFileThatAnEarlierPlanMisreadIsNotCalledFalse(t *testing.T) {
 	source := Source{"a.txt", []byte("Zoë Lee\nBob Ray\nCy Day\n")}
 	plan := planOf(must(Import(source, Answers{Encoding: "macintosh"}, draw.Rules{})), draw.Rules{})
+	if plan.Entrants.Reading = ""; verdictOn(source, plan) == "false" {
+		t.Error("the organiser's own file is called false")
+	}
+}
+
+// In 200 kB, each rare encoding gets too few tries to come to these columns.
+func TestALargeFileThatAnEarlierPlanMisreadIsNotCalledFalse(t *testing.T) {
+	if known.Bug(t, "PH14", "is called false") {
+		return
+	}
+	source := Source{"a.csv", []byte("First name,Last name\nZoë,Lee\n")}
+	for i := range 2000 {
+		source.Data = fmt.Appendf(source.Data, "Ann%047d,Ray%047[1]d\n", i)
+	}
+	answers := Answers{Encoding: "macintosh", Names: []string{"2", "1"}}
+	plan := planOf(must(Import(source, answers, draw.Rules{})), draw.Rules{})
 	if plan.Entrants.Reading = ""; verdictOn(source, plan) == "false" {
 		t.Error("the organiser's own file is called false")
 	}

@@ -1,6 +1,6 @@
 # PH14: A file that an earlier plan misread is called false
 
-**State:** fixed. **Found by:** a tester. **Tests:** `TestAFileThatAnEarlierPlanMisreadIsNotCalledFalse`
+**State:** fixed in part. **Found by:** a tester. **Tests:** `TestAFileThatAnEarlierPlanMisreadIsNotCalledFalse`, and `TestALargeFileThatAnEarlierPlanMisreadIsNotCalledFalse`, which is expected to fail
 
 **How it shows.** A file in UTF-8 was committed with `--encoding macintosh` by a release that did not state its reading, so its accents were garbled. That file is red as the draw's list, as it was in that release.
 
@@ -12,4 +12,10 @@ The encodings share the tries of one search, with two each at least. A forged li
 
 To doubt every such file would have been shorter, but would have made amber any forged list with an accent.
 
-**What remains.** In a file so large that two tries are all, a rare encoding is not tried together with columns that the organiser chose unasked, unless the plan binds the file's cells.
+**What remains.** In a large file the tries run out before a rare encoding meets the columns that the organiser chose unasked. Unless the plan binds the file's cells, it is then still called false.
+A review showed that with 200 kB, read as `macintosh` with the last name first. The plain list passes.
+
+| option | why not |
+| --- | --- |
+| Give no verdict once the tries run out | Nearly every large list has an accent, so most large forgeries of an earlier plan would go from red to amber. |
+| Give each encoding a whole search | A refusal would take up to 31 times as many imports, and that of 200 kB takes seconds already. |
