@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import * as fs from "node:fs";
+import { syncBuiltinESMExports } from "node:module";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -158,18 +159,23 @@ test("a write that cannot be taken back gives its order no second ticket", async
   const sell = (order) => office.submit({ method: "integers", count: 1, range: { min: 1, max: 6 }, order });
   await sell("bo-16");
   const [[, [path]]] = await waitingIn(folder.dir);
-  const spares = join(folder.dir, "spare");
   fs.mkdirSync(`${path}.2`); // so the next write fails at its last step
-  fs.rmSync(spares, { recursive: true });
-  fs.symlinkSync("spare", spares); // and so does taking it back
-  await assert.rejects(sell("ann-17"), { code: "EISDIR" });
+  const truncate = t.mock.method(fs.promises, "truncate", () => Promise.reject(new Error("the disk refuses")));
+  syncBuiltinESMExports(); // and so does taking it back
+  await assert.rejects(sell("ann-17"), { code: "EISDIR" }).finally(() => {
+    truncate.mock.restore();
+    syncBuiltinESMExports();
+  });
   fs.rmdirSync(`${path}.2`);
-  fs.unlinkSync(spares);
+  assert.match(fs.readFileSync(path, "utf8"), /ann-17/);
   await assert.rejects(sell("ann-17"), { code: "unavailable", message: /opened again/ });
   await sell("cy-18");
   await office.close();
   office = await Office.open(client, organiser, folder.dir);
   assert.deepEqual(await sell("ann-17"), await sell("ann-17"));
+  const orders = [];
+  for await (const { order } of office.sold()) orders.push(order);
+  assert.deepEqual([orders.sort(), office.stats.repeated], [["ann-17", "bo-16", "cy-18"], 2]);
   await office.close();
 });
 
