@@ -829,6 +829,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [XK4](bugs/XK4-mirror-vouches-for-old-disks.md) | A mirror caught up from a restored member, and lifted the guard against old disks | fixed | a tester |
 | [WR1](bugs/WR1-live-test-server-falls-behind.md) | The tests' live server fell behind the clock on a busy machine | fixed | CI |
 | [WR2](bugs/WR2-devnet-ends-before-its-scripts.md) | A test's devnet ended while its scripts waited for their turns | fixed | a developer |
+| [UG2](bugs/UG2-upgrade-with-a-mirror-that-saw-no-decision.md) | An upgrade of all at once halts if a mirror is newer than the overdue block | open | a test |
 | [WP1](bugs/WP1-early-denial-outlives-its-time.md) | Beside a hung mirror, a read begun just before its round was due ended in "not yet" | fixed in part | a tester |
 | [WP2](bugs/WP2-immutable-seal-changes.md) | An immutable seal changes its evidence after an empty disk | open | a tester |
 

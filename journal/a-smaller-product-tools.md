@@ -61,4 +61,4 @@ The tests of `cmd/tallyglass` ran once after the split, on two cores of a machin
 After the upgrade from `e9cccf82`, all four members waited at height 4 for the test's three minutes, and said that their mirror had a new store. It had kept its folder.
 No change here touches a member or a mirror. The test was not run again.
 By reading, the cause is in `Guests.isReplaced`: with no list of guests, a store counts as new unless its ID is older than the next block's start.
-The upgraded mirror started about 5.5 s after that time, since agreement was behind its schedule. This was not confirmed.
+The upgraded mirror started about 5.5 s after that time, since agreement was behind its schedule. That guess was wrong in part: see [UG2](bugs/UG2-upgrade-with-a-mirror-that-saw-no-decision.md).

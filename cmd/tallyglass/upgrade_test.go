@@ -2,15 +2,19 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // The old release starts with neither of these, so a member that restarted before the stop would stay down.
@@ -155,4 +159,64 @@ func TestAnUpgradeToGuestsHaltsNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnUpgradeWhileAgreementIsStoppedHaltsNothing(t *testing.T) { upgradeWhileStopped(t, false) }
+
+// A member cannot tell this mirror from one that was emptied, and filled again from restored members.
+func TestAnUpgradeGoesOnWithAMirrorThatHasSeenNoBlockDecided(t *testing.T) {
+	if known.Bug(t, "UG2", "have new stores") {
+		return
+	}
+	upgradeWhileStopped(t, true)
+}
+
+// upgradeWhileStopped upgrades all at once from e9cccf82, once the next block is overdue.
+func upgradeWhileStopped(t *testing.T, setsUpMirrorThen bool) {
+	if testing.Short() {
+		t.Skip("it builds a release")
+	}
+	old := buildRelease(t, "e9cccf82")
+	b, genesis := oldCeremony(t, old)
+	run := func(program string) {
+		for _, s := range b.sites {
+			s.member = start(b.ctx, t, program, "member", "--config", s.path("etc/tallyglass.toml"), "--restore-from", "http://"+b.guest)
+		}
+	}
+	for _, s := range b.sites {
+		s.wants("", genesis)
+	}
+	run(old)
+	dir := t.TempDir()
+	mirror := b.startGuest(old, dir)
+	restartMirror := func(program string) {
+		mirror.Process.Kill()
+		mirror.Wait()
+		mirror = b.startGuest(program, dir)
+		roundAt(b.ctx, t, b.guest, 1)
+	}
+	until(b.ctx, t, "the mirror to see a block decided", func() bool {
+		note, _ := durable.Load(dir + "/followed")
+		height, _ := strconv.Atoi(string(note))
+		return height > 1
+	})
+	roundAt(b.ctx, t, b.guest, 1)
+	b.sites[2].stop()
+	b.sites[3].stop()
+	b.awaitView(b.sites[1], "a halt", func(r status.Report) bool { return r.Agreement.Alarming() })
+	if setsUpMirrorThen {
+		dir = t.TempDir()
+		restartMirror(old)
+	}
+	restartMirror("tallyglass")
+	b.sites[0].stop()
+	b.sites[1].stop()
+	run("tallyglass")
+	height := b.awaitView(b.sites[1], "a start", func(status.Report) bool { return true }).Agreement.Height
+	b.awaitView(b.sites[1], "blocks after the upgrade", func(r status.Report) bool {
+		if said := string(chaintest.Must(json.Marshal(r))); setsUpMirrorThen && strings.Contains(said, "have new stores") {
+			t.Fatal(said)
+		}
+		return r.Agreement.Height > height+2
+	})
 }

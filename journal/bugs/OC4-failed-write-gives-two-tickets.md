@@ -21,4 +21,8 @@ A file that is no longer than what was saved now needs no shortening, so a disk 
 Now taking back fails too. The repeat must be refused, and after a restart the order must be listed once, with the line's own ticket.
 The first test's steps without the edit by hand are `TestAnOrderIsSoldOnceItsFailedWriteIsTakenBack`. The new test fails without the fix, in Go and in TypeScript.
 
-**What remains.** A folder in which an earlier release has already sold an order twice keeps both lines.
+**An independent check.** Offices in Go and in Node sold on a devnet while `strace` made every `truncate` fail. Each refused the repeat, and sold another order. After a restart, both languages gave the line's own ticket from either folder, and listed it once.
+The new test asks more than the first about tickets. It no longer asks that the repeat be sold at once, which is the price of the fix.
+
+**What remains.** By reading, a postmarked sale whose file can be neither flushed nor removed is listed as sold beside its repeat. Its ticket was never given out.
+A folder in which an earlier release has already sold an order twice keeps both lines.
