@@ -14,7 +14,9 @@ import (
 // A search ends after so many imports, or so many bytes in all, which take a few seconds.
 const mostTries, mostBytes, leastTries = 3000, 30_000_000, 12
 
-func triesFor(source Source) int { return max(leastTries, min(mostTries, mostBytes/(len(source.Data)+1))) }
+func triesFor(source Source) int {
+	return max(leastTries, min(mostTries, mostBytes/(len(source.Data)+1)))
+}
 
 // MayBeImported reports whether a plan's list may have been imported from some other file.
 func MayBeImported(plan *draw.Plan) bool {
