@@ -815,7 +815,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PH11](bugs/PH11-second-draw-skips-the-warning.md) | No warning came of more winners than entrants | fixed | a tester |
 | [PH12](bugs/PH12-every-proof-is-not-marked-private.md) | A file with every private name was named like the one to publish | fixed | a tester |
 | [PH13](bugs/PH13-full-stop-and-byte-order-mark.md) | A true link or receipt was called damaged | fixed | a tester |
-| [PH14](bugs/PH14-misread-file-of-an-earlier-plan.md) | A file that an earlier plan misread is called false | fixed | a tester |
+| [PH14](bugs/PH14-misread-file-of-an-earlier-plan.md) | A file that an earlier plan misread is called false | fixed in part | a tester |
 | [WL1](bugs/WL1-every-listed-mirror-emptied.md) | Restored members fork if every mirror that they list was emptied too | fixed | a tester |
 | [ZC1](bugs/ZC1-slow-mirror-lifts-the-guard.md) | A mirror with a slow clock lets restored members fork | fixed | a tester |
 | [ZC2](bugs/ZC2-fast-clock-stops-following.md) | After a mirror's clock was briefly fast, restarted members do not vote | fixed | a tester |
@@ -834,6 +834,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [XK4](bugs/XK4-mirror-vouches-for-old-disks.md) | A mirror caught up from a restored member, and lifted the guard against old disks | fixed | a tester |
 | [WR1](bugs/WR1-live-test-server-falls-behind.md) | The tests' live server fell behind the clock on a busy machine | fixed | CI |
 | [WR2](bugs/WR2-devnet-ends-before-its-scripts.md) | A test's devnet ended while its scripts waited for their turns | fixed | a developer |
+| [UG2](bugs/UG2-upgrade-with-a-mirror-that-saw-no-decision.md) | An upgrade of all at once halts if a mirror is newer than the overdue block | open | a test |
 | [WP1](bugs/WP1-early-denial-outlives-its-time.md) | Beside a hung mirror, a read begun just before its round was due ended in "not yet" | fixed in part | a tester |
 | [WP2](bugs/WP2-immutable-seal-changes.md) | An immutable seal changes its evidence after an empty disk | open | a tester |
 

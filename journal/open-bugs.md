@@ -18,12 +18,14 @@ This table has all of them, worst first, with the promises that each breaks. [Th
 | [LM1](bugs/LM1-row-like-an-entrant.md) | A heading that looks just like a name is drawn if it is in the middle of a list, or if a script commits it. | P76 |
 | [XL1](bugs/XL1-formats-fool-the-checker.md) | An import does not notice every way to disguise a cell, such as a font of symbols. For a plan of a text file or of an earlier release, or with only an ID, a checker names a workbook's hidden row, or one added as formulas with no value, but passes that file. | P58, P76 |
 | [PH9](bugs/PH9-named-link-names-nobody.md) | The link that names a private draw's winners shows them only once the file of proofs is added, if the list has over 27 entrants and weights, or many were drawn. | |
+| [PH14](bugs/PH14-misread-file-of-an-earlier-plan.md) | If an earlier release read a large file in UTF-8 in another encoding than that or Windows-1252, and by columns that the organiser chose, the file can be called false. Its plain list passes. | P58 |
 | [KB6](bugs/KB6-guesses-at-private-data.md) | A draw's hashes confirm a right guess at a whole private list or column, or at a name in a file of proofs. | |
 | [TG2](bugs/TG2-client-keeps-a-replaced-seal.md) | After a resume, a waiting client can give rounds of one block with the replaced certificate, until one of its mirrors shows it a newer seal. The values are the same. | P2 |
 | [KB21](bugs/KB21-briefs-load-loses-reads.md) | With 24 mirrors and the full load on one machine, a crash of them all loses reads, and leaves clients up to 12 s without a round. Reads and deliveries are also lost if all 40,000 clients start at once. | P27, P30, P32, P35 |
 | [RJ1](bugs/RJ1-one-good-mirror-after-a-crash.md) | If all of a large crowd's mirrors crash, and within 9 s all but one hold rounds back, clients can go 8 s without a round. | P30 |
 | [UP3](bugs/UP3-second-halt-waits-for-a-dead-mirror.md) | If fewer than 40 members stay up, or than 81 during a handover's vote, a mirror that dies or is emptied with them holds up all who list it. If most do, the halt lasts until it returns or operators give it up. | P24 |
 | [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | If fewer than 40 members stay up, or than 81 during a handover's vote, and the others list only relays in `restore-from`, the beacon halts until operators add a mirror. | P24 |
+| [UG2](bugs/UG2-upgrade-with-a-mirror-that-saw-no-decision.md) | If all members are upgraded from `e9cccf82` at once while a block is overdue, a mirror that was set up or copied since it fell due holds up all who list it, until their operators waive the guard. | P24 |
 | [KB11](bugs/KB11-flood-slows-heights.md) | On crowded cores, a flood makes blocks come more slowly than they are used, until rounds are late. | P21, P94 |
 | [KB10](bugs/KB10-crowded-cores-at-120.md) | On crowded cores, a change of members or a chain's start can put rounds over 5 s apart. | P20 |
 | [SD1](bugs/SD1-colluders-beside-a-slow-disk.md) | If every quorum needs a slow disk, colluders who propose in a row can make rounds late. With syncs of 2 s, that takes about 20 of them. | P21, P94 |
