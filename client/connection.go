@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/hearing"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/sys/dial"
 	"tallyglass.example/tallyglass/internal/sys/sessions"
 )
@@ -161,12 +162,7 @@ func (l *line) connect(ctx context.Context) (*connection, error) {
 }
 
 // hurry is for a hearing's question, which has less time than a kernel may take to repeat a packet that was lost.
-func (l *line) hurry() {
-	select {
-	case l.hurried <- struct{}{}:
-	default:
-	}
-}
+func (l *line) hurry() { delay.Wake(l.hurried) }
 
 // openSocket makes another attempt beside one that hangs, if it is hurried. The first to end counts, so the server
 // gets only one handshake.

@@ -380,10 +380,7 @@ func (c *Client) hearAll(ctx context.Context) {
 		heard := c.begin(func(*source) bool { return true }, false)
 		c.hearings.mu.Unlock()
 		if heard != nil {
-			select {
-			case <-heard:
-			case <-ctx.Done():
-			}
+			delay.Until(ctx, heard)
 			return
 		} else if !delay.Sleep(ctx, hedge) { // another hearing is under way
 			return

@@ -24,6 +24,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/background"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
@@ -185,12 +186,7 @@ func (f *Fetcher) locked(do func()) {
 }
 
 // signal has the machine advanced. What peers send unasked must not cause that, or they could keep a core busy.
-func (f *Fetcher) signal() {
-	select {
-	case f.wake <- struct{}{}:
-	default:
-	}
-}
+func (f *Fetcher) signal() { delay.Wake(f.wake) }
 
 // Expect tells that a checked seal or handover names the block at a height, so that the servers should have it.
 func (f *Fetcher) Expect(height uint64) {

@@ -1,6 +1,10 @@
 package httpd
 
-import "context"
+import (
+	"context"
+
+	"tallyglass.example/tallyglass/internal/sys/delay"
+)
 
 // A YieldingQueue is a [Queue] for jobs that wait for other servers, and so may run for longer than a request may wait.
 // Its workers are shared fairly too: a job of the network that has the most is ended to make room for another's.
@@ -68,8 +72,5 @@ func (q *YieldingQueue) wait(c *Conn, displace context.CancelFunc) (worker place
 
 func (q *YieldingQueue) free(worker place) {
 	q.running.remove(worker)
-	select {
-	case q.freed <- struct{}{}:
-	default:
-	}
+	delay.Wake(q.freed)
 }

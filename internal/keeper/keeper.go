@@ -23,6 +23,7 @@ import (
 	"tallyglass.example/tallyglass/internal/keeper/handoff"
 	"tallyglass.example/tallyglass/internal/lease/udp"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // Config is what [Run] needs.
@@ -134,10 +135,7 @@ func (k *keeper) extend(session uint64, e *handoff.Entry) error {
 func (k *keeper) add(event []byte, e entry) {
 	e.added = k.clock()
 	k.log.Store(k.log.Load().with(event, e))
-	select {
-	case k.grown <- struct{}{}:
-	default:
-	}
+	delay.Wake(k.grown)
 }
 
 // review repeats the newest round while none comes, and decides whether to drain.

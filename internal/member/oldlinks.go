@@ -190,10 +190,7 @@ func toHearings(s *Services) Receiver {
 			}
 		case *wire.WantWord:
 			if _, busy := s.oldLinks.unanswered.LoadOrStore(from, m); !busy {
-				select {
-				case s.oldLinks.arrived <- struct{}{}:
-				default:
-				}
+				delay.Wake(s.oldLinks.arrived)
 			}
 		}
 	}
@@ -206,9 +203,6 @@ func (s *Services) answerOverLinks(ctx context.Context) {
 			s.oldLinks.unanswered.Delete(peer)
 			s.out.Send(s.giveWord(want.(*wire.WantWord)), peer.(int))
 		}
-		select {
-		case <-s.oldLinks.arrived:
-		case <-ctx.Done():
-		}
+		delay.Until(ctx, s.oldLinks.arrived)
 	}
 }

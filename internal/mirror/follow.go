@@ -166,9 +166,7 @@ func (m *mirror) putSeal(ctx context.Context, height uint64, seal *spec.Seal) er
 		if head.Sealed >= height || head.Round+sealLead > m.Chain.RoundsThrough(height-1) {
 			return put()
 		}
-		select {
-		case <-head.Changed:
-		case <-ctx.Done():
+		if !delay.Until(ctx, head.Changed) {
 			return ctx.Err()
 		}
 	}
@@ -180,10 +178,7 @@ func (m *mirror) fetchOpenings(ctx context.Context, u *source) error {
 	next := []store.Span{{First: from, End: from + openingsPerPoll}}
 	sealed := store.Intersect(next, api.SealedRounds(m.Chain, m.store))
 	if len(sealed) == 0 || sealed[0].First != from {
-		select {
-		case <-head.Changed:
-		case <-ctx.Done():
-		}
+		delay.Until(ctx, head.Changed)
 		return nil
 	}
 	server := u.Server

@@ -25,10 +25,7 @@ func (m *mirror) prepareChecks(ctx context.Context) error {
 	for delay.Sleep(ctx, offpeak.Delay(m.Chain.Params, m.Now())) {
 		head := m.store.Head()
 		_, _ = m.verifierOf(head.Round + 1) // if the seal is lacking, its arrival changes the head
-		select {
-		case <-head.Changed:
-		case <-ctx.Done():
-		}
+		delay.Until(ctx, head.Changed)
 	}
 	return nil
 }

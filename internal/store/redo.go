@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+
+	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // writeShared writes sectors that also hold older records. A power cut could ruin
@@ -32,10 +34,7 @@ func (t *table) writeShared(r run, wanted spans, hidden unseen) error {
 		return errors.Join(err, f.Close())
 	}
 	t.unsynced, t.lastWrite = f, written{path, r.Span}
-	select {
-	case t.store.wroteOpenings <- struct{}{}:
-	default:
-	}
+	delay.Wake(t.store.wroteOpenings)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // Clients that lease are on time, so they fetch only what is near the present. The rest is for HTTP.
@@ -35,12 +36,7 @@ func (r *recent) openingsFrom(first uint64, count int) []byte {
 
 // watch keeps the recent past up to date, from a head that has been loaded.
 func (s *server) watch(ctx context.Context, head store.Head) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-head.Changed:
-		}
+	for delay.Until(ctx, head.Changed) {
 		head = s.Store.Head()
 		s.load(head)
 	}
@@ -56,10 +52,7 @@ func (s *server) load(head store.Head) {
 	}
 	s.recent.Store(r)
 	if r.newest != old.newest {
-		select {
-		case s.newRound <- struct{}{}:
-		default:
-		}
+		delay.Wake(s.newRound)
 	}
 	whole := *r
 	whole.replaced = s.Store.Replaced()

@@ -135,10 +135,7 @@ func (s *Service) Observe(from int, m wire.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.claims[from] = claim.Committee
-	select {
-	case s.claimed <- struct{}{}:
-	default:
-	}
+	delay.Wake(s.claimed)
 }
 
 // Requests returns what a maker should try to put in its block.
@@ -345,10 +342,7 @@ func (s *Service) askClaimants(ctx context.Context) {
 			s.Net.Send(s.wantLineage(), peers...)
 			continue
 		}
-		select {
-		case <-s.claimed:
-		case <-ctx.Done():
-		}
+		delay.Until(ctx, s.claimed)
 	}
 }
 

@@ -28,6 +28,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // An engine is CometBFT's consensus state machine, run for one height. It
@@ -267,12 +268,7 @@ type noPeers struct {
 func (s noPeers) Peers() p2p.IPeerSet           { return s.none }
 func (s noPeers) BroadcastAsync(e p2p.Envelope) { s.TryBroadcast(e) }
 
-func (s noPeers) TryBroadcast(p2p.Envelope) {
-	select {
-	case s.changed <- struct{}{}:
-	default:
-	}
-}
+func (s noPeers) TryBroadcast(p2p.Envelope) { delay.Wake(s.changed) }
 
 // engineLog keeps CometBFT's errors at debug level: it counts refusals as errors.
 type engineLog struct {

@@ -83,10 +83,7 @@ func (l *lostRounds) asked(peer int, first uint64) {
 	l.questionsMu.Lock()
 	defer l.questionsMu.Unlock()
 	l.questions[peer] = first
-	select {
-	case l.question <- struct{}{}:
-	default:
-	}
+	delay.Wake(l.question)
 }
 
 // answerAskers answers each asker in turn.

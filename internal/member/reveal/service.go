@@ -113,10 +113,7 @@ func (s *Service) NoteReader() {
 		return
 	}
 	s.readerSeen.Store(true)
-	select {
-	case s.reader <- struct{}{}:
-	default:
-	}
+	delay.Wake(s.reader)
 }
 
 // Active is [Machine.Active].
@@ -383,9 +380,7 @@ func (s *Service) prepare(ctx context.Context, p preparation) error {
 				told = true
 			}
 		}
-		select {
-		case <-head.Changed:
-		case <-ctx.Done():
+		if !delay.Until(ctx, head.Changed) {
 			return nil
 		}
 	}

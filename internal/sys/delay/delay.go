@@ -1,5 +1,5 @@
-// Package delay spaces work out in time: a sleep that can be cut short, the growing
-// pause between retries, and a pacer for repeats.
+// Package delay spaces work out in time: a sleep that can be cut short, a wait for a signal,
+// the growing pause between retries, and a pacer for repeats.
 package delay
 
 import (
@@ -17,6 +17,24 @@ func SleepUnless(stop <-chan struct{}, d time.Duration) bool {
 		return true
 	case <-stop:
 		return false
+	}
+}
+
+// Until waits for a signal, and reports whether it came before ctx ended. If both are so, it may say either.
+func Until(ctx context.Context, signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Wake sends a signal, unless that would take a wait. With room for one, none is lost and none piles up.
+func Wake(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
 }
 

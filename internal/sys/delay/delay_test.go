@@ -21,6 +21,22 @@ func TestASleepEndsWithItsContext(t *testing.T) {
 	})
 }
 
+func TestSignalsNeitherGetLostNorPileUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		signal := make(chan struct{}, 1)
+		Wake(signal)
+		Wake(signal)
+		if !Until(ctx, signal) || ctx.Err() != nil {
+			t.Error("a signal that came before the wait was lost")
+		}
+		if Until(ctx, signal) || ctx.Err() == nil {
+			t.Error("the second wait did not last until its context ended")
+		}
+	})
+}
+
 func TestPausesDoubleUpToTheLimit(t *testing.T) {
 	b := Backoff{Min: 1, Max: 5}
 	expect := func(pauses ...time.Duration) {

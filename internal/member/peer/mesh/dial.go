@@ -59,10 +59,7 @@ func (m *Mesh) awaitTurn(ctx context.Context, p *peer) bool {
 		if l == nil {
 			break
 		}
-		select {
-		case <-l.ended:
-		case <-ctx.Done():
-		}
+		delay.Until(ctx, l.ended)
 	}
 	return ctx.Err() == nil
 }

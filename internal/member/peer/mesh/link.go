@@ -157,7 +157,7 @@ func (l *link) send(message []byte) {
 		l.queue = append(l.queue, frame{data: message})
 		l.queued += len(message)
 	}
-	signal(l.wake)
+	delay.Wake(l.wake)
 }
 
 func (l *link) idle() bool {
@@ -170,24 +170,12 @@ func (l *link) sendTurn(frames []frame) {
 	l.mu.Lock()
 	l.turn = frames
 	l.mu.Unlock()
-	signal(l.wake)
-}
-
-func signal(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
+	delay.Wake(l.wake)
 }
 
 // write sends what is queued, until the link fails.
 func (m *Mesh) write(ctx context.Context, l *link) {
-	for err := error(nil); err == nil; {
-		select {
-		case <-l.wake:
-		case <-ctx.Done():
-			return
-		}
+	for err := error(nil); err == nil && delay.Until(ctx, l.wake); {
 		err = m.writeQueued(l)
 	}
 }

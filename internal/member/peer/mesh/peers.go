@@ -11,6 +11,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // A Peer is the two ends of a link, each named by its link key. So a member that holds
@@ -175,10 +176,7 @@ func (m *Mesh) dialPeers(ctx context.Context) {
 			}
 		}
 		before = now
-		select {
-		case <-now.replaced:
-		case <-ctx.Done():
-		}
+		delay.Until(ctx, now.replaced)
 	}
 }
 

@@ -25,7 +25,7 @@ func TestTheKernelHoldsLittleThatIsUnsentAndFindsADeadMachine(t *testing.T) {
 			Linked: func(context.Context, int) {}, Answer: func([]byte) []byte { return nil },
 			Log:      slog.New(slog.DiscardHandler),
 			Listener: chaintest.Must(net.Listen("tcp", "127.0.0.1:0")),
-			Deliver:  func(context.Context, int, Lane, []byte) error { signal(heard); return nil },
+			Deliver:  func(context.Context, int, Lane, []byte) error { delay.Wake(heard); return nil },
 			Dial: func(_ context.Context, member int) (net.Conn, error) {
 				if member != 1 {
 					return nil, net.ErrClosed

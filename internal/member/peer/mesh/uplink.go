@@ -115,7 +115,7 @@ func (u *uplink) send(l *link, class Class, data []byte) {
 	if !slices.Contains(u.waiting, l) {
 		u.waiting = append(u.waiting, l)
 	}
-	signal(u.wake)
+	delay.Wake(u.wake)
 }
 
 // written tells that a link is ready for another turn.
@@ -123,7 +123,7 @@ func (u *uplink) written(l *link) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	l.paced.writing = false
-	signal(u.wake)
+	delay.Wake(u.wake)
 }
 
 func (u *uplink) run(ctx context.Context) {
@@ -131,10 +131,7 @@ func (u *uplink) run(ctx context.Context) {
 		if wait := u.budget.Overdrawn(); wait > 0 {
 			delay.Sleep(ctx, wait)
 		} else if !u.giveTurn() {
-			select {
-			case <-u.wake:
-			case <-ctx.Done():
-			}
+			delay.Until(ctx, u.wake)
 		}
 	}
 }
