@@ -3,7 +3,6 @@ package member
 import (
 	"bytes"
 	"cmp"
-	"context"
 
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/peer/account"
@@ -55,20 +54,7 @@ func (h *historyPeers) Tell(certified uint64, asks bool, peers ...int) {
 func (h *historyPeers) Verified(peer, bytes int) { h.services.transport.Refund(peer, bytes) }
 func (h *historyPeers) Lied(peer int)            { h.services.monitor.NoteWrongShare(peer) }
 
-// handle takes the messages of one of the inboxes until ctx ends. It fails only if the disk does.
-func (h *historyPeers) handle(ctx context.Context, in *inbox.Inbox) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case notice := <-in.C:
-			if err := in.Handle(notice, h.receive); err != nil {
-				return err
-			}
-		}
-	}
-}
-
+// receive takes the messages of both inboxes. It fails only if the disk does.
 func (h *historyPeers) receive(from int, message wire.Message) error {
 	s := h.services
 	switch m := message.(type) {

@@ -266,8 +266,8 @@ func (s *Services) Run(ctx context.Context) error {
 	g.Go(func() error { s.parts.Run(ctx); return nil })
 	g.Go(func() error { s.postmarks.Run(ctx); return nil })
 	g.Go(func() error { return s.fetcher.Follow(ctx) })
-	g.Go(func() error { return s.history.handle(ctx, s.history.questions) })
-	g.Go(func() error { return s.history.handle(ctx, s.history.others) })
+	g.Go(func() error { return s.history.questions.Serve(ctx, s.history.receive) })
+	g.Go(func() error { return s.history.others.Serve(ctx, s.history.receive) })
 	g.Go(func() error { return s.changes.Run(ctx) })
 	g.Go(func() error { return s.followUpgrades(ctx) })
 	if err := g.Wait(); !errors.Is(err, errLeft) {

@@ -97,14 +97,7 @@ func (s *Service) Run(ctx context.Context) {
 	}
 	running.Go(func() { atEachTick(func(ticks int) { s.tell(ticks%repeatEvery == 0) }) })
 	running.Go(func() { atEachTick(func(int) { s.adopt(ctx) }) })
-	for {
-		select {
-		case notice := <-s.messages.C:
-			_ = s.messages.Handle(notice, s.receive) // which never fails
-		case <-ctx.Done():
-			return
-		}
-	}
+	_ = s.messages.Serve(ctx, s.receive) // which never fails
 }
 
 func (s *Service) receive(from int, message wire.Message) error {

@@ -362,16 +362,7 @@ func (s *Service) receive(ctx context.Context) error {
 		}
 		return nil
 	}
-	for {
-		select {
-		case notice := <-s.messages.C:
-			if err := s.messages.Handle(notice, handle); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return nil
-		}
-	}
+	return s.messages.Serve(ctx, handle)
 }
 
 // take returns the request if it is valid and new.

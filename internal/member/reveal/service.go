@@ -502,16 +502,10 @@ func (s *Service) answer(ctx context.Context) error {
 		}
 		return err
 	}
-	for {
-		select {
-		case ticket := <-s.requests.C:
-			if err := s.requests.Handle(ticket, reply); err != nil {
-				return fmt.Errorf("reading rounds for a peer: %w", err)
-			}
-		case <-ctx.Done():
-			return nil
-		}
+	if err := s.requests.Serve(ctx, reply); err != nil {
+		return fmt.Errorf("reading rounds for a peer: %w", err)
 	}
+	return nil
 }
 
 // history is the part of the store that peers' questions are answered from.

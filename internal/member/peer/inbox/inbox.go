@@ -173,6 +173,20 @@ func (in *Inbox) Handle(_ Notice, handle func(from int, m wire.Message) error) e
 	return err
 }
 
+// Serve handles one message after another. It returns the first error, or nil when ctx ends.
+func (in *Inbox) Serve(ctx context.Context, handle func(from int, m wire.Message) error) error {
+	for {
+		select {
+		case notice := <-in.C:
+			if err := in.Handle(notice, handle); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
 // Excuse runs work for which the sender of the message that is being handled does not pay, such as a write that the
 // receiver must make whoever comes first. Senders must be unable to repeat that work at will. Only the receiver may
 // call this.
