@@ -17,14 +17,7 @@ type Batch struct {
 
 // Add takes what [Keys.Verify] does. If it reports false, the sum is wrong, and is left out.
 func (b *Batch) Add(k Keys, tag string, message, sum []byte) bool {
-	if len(sum) != k.Size() {
-		return false
-	}
-	signers := k.Signers(sum)
-	if len(signers) != k.Quorum || !slices.Equal(k.Encode(signers, nil), sum[:k.bitmapSize()]) {
-		return false
-	}
-	point, err := curve.Decompress(sum[k.bitmapSize():])
+	signers, point, err := k.parse(sum)
 	if err != nil || !point.IsInSubGroup() {
 		return false
 	}

@@ -1,8 +1,6 @@
 package multisig
 
 import (
-	"bytes"
-
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/sys/background"
 )
@@ -20,12 +18,8 @@ func AllVerify(tag string, all []Signed) bool {
 	byKey := map[curve.G2]*curve.G1Sum{}
 	for i, s := range all {
 		background.Yield()
-		if len(s.Sum) != s.Keys.Size() {
-			return false
-		}
-		signers, point := s.Keys.Signers(s.Sum), s.Sum[s.Keys.bitmapSize():]
-		signature, err := curve.Decompress(point)
-		if err != nil || len(signers) != s.Keys.Quorum || !bytes.Equal(s.Keys.Encode(signers, point), s.Sum) {
+		signers, signature, err := s.Keys.parse(s.Sum)
+		if err != nil {
 			return false
 		}
 		signatures[i] = signature

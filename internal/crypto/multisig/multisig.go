@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/bits"
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
@@ -47,25 +46,36 @@ func (k Keys) Signers(sum []byte) (signers []int) {
 	return signers
 }
 
+var errWrong = errors.New("the signature is wrong")
+
+// parse accepts only a sum that names exactly a quorum. The caller owes its point the subgroup check.
+func (k Keys) parse(sum []byte) (signers []int, point curve.G1, err error) {
+	if len(sum) != k.Size() {
+		return nil, point, errors.New("wrong length")
+	}
+	signers = k.Signers(sum)
+	if len(signers) != k.Quorum || !slices.Equal(k.Encode(signers, nil), sum[:k.bitmapSize()]) {
+		return nil, point, fmt.Errorf("it must name exactly %d members", k.Quorum)
+	}
+	point, err = curve.Decompress(sum[k.bitmapSize():])
+	if err != nil {
+		return nil, point, errWrong
+	}
+	return signers, point, nil
+}
+
 // Verify checks that exactly a quorum signed a message under a tag.
 func (k Keys) Verify(tag string, message, sum []byte) error {
-	if len(sum) != k.Size() {
-		return errors.New("wrong length")
-	}
-	signers, set := k.Signers(sum), 0
-	for _, b := range sum[:k.bitmapSize()] {
-		set += bits.OnesCount8(b)
-	}
-	if len(signers) != k.Quorum || set != len(signers) {
-		return fmt.Errorf("it must name exactly %d members", k.Quorum)
+	signers, point, err := k.parse(sum)
+	if err != nil {
+		return err
 	}
 	var key curve.G2Sum
 	for _, i := range signers {
 		key.AddMixed(&k.Members[i])
 	}
-	point, err := curve.Decompress(sum[k.bitmapSize():])
-	if err != nil || !curve.Signed(*new(curve.G2).FromJacobian(&key), curve.HashToG1(tag, message), point) {
-		return errors.New("the signature is wrong")
+	if !curve.Signed(*new(curve.G2).FromJacobian(&key), curve.HashToG1(tag, message), point) {
+		return errWrong
 	}
 	return nil
 }
