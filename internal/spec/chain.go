@@ -144,12 +144,8 @@ func (c *Chain) Size() int                  { return c.Committee(0).Size() }
 func (c *Chain) Quorum() int                { return c.Committee(0).Quorum() }
 func (c *Chain) Scheme() *dealing.Scheme    { return c.Committee(0).Scheme() }
 func (c *Chain) SigningKeys() multisig.Keys { return c.Committee(0).SigningKeys() }
-func (c *Chain) CertificateSize() int       { return c.Committee(0).CertificateSize() }
 func (c *Chain) EpochSize() int             { return c.Committee(0).EpochSize() }
 func (c *Chain) SealSize() int              { return c.SealSizeAt(1) }
-func (c *Chain) NewCertificate(signers []int, aggregate []byte) Certificate {
-	return c.Committee(0).NewCertificate(signers, aggregate)
-}
 func (c *Chain) NewEpoch(previous *Header, pinned Hash, v, commitments, shares []byte) Epoch {
 	return c.Committee(0).NewEpoch(previous, pinned, v, commitments, shares)
 }

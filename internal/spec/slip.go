@@ -20,8 +20,6 @@ const (
 
 	// PostmarkTag is the domain of members' signatures on slips.
 	PostmarkTag = "postmark"
-	// MaxPostmarkSize is the length of the largest committee's postmarks.
-	MaxPostmarkSize = len(Hash{}) + MaxCertificateSize
 )
 
 // A Slip is an organiser's batch of numbered tickets for one round.

@@ -41,7 +41,7 @@ func TestASwappedCertificateIsValidButNotPinned(t *testing.T) {
 	e := &seal.Epochs[0] // signed by members 1 to 5
 	sign := func(i int) curve.G1 { return f.Keys[i].Certificate.Sign(spec.CertificateTag, e.Header.Bytes()) }
 	aggregate := chaintest.Must(curve.ParseG1(e.Certificate[1:]))
-	e.Certificate = f.NewCertificate([]int{2, 3, 4, 5, 6}, g1(curve.Add1(curve.Sub1(aggregate, sign(1)), sign(6))))
+	e.Certificate = f.Committee(0).NewCertificate([]int{2, 3, 4, 5, 6}, g1(curve.Add1(curve.Sub1(aggregate, sign(1)), sign(6))))
 
 	pinned := f.Open(1)
 	swapped, err := f.VerifyRound(f.Round(*e, 1, pinned.Proof.Opening).JSON())

@@ -102,7 +102,7 @@ func (s *simulation) checkSent(p *process, message wire.Message, to []int) {
 			s.checkBallot(p, m.Head.Ballot)
 		}
 	case *wire.Letters:
-		for i, own := range wire.Contents(m) {
+		for i, own := range whole.Contents(m) {
 			s.checkSent(p, own, []int{int(m.Letters[i].To)})
 		}
 	case *wire.Checked:

@@ -108,18 +108,6 @@ func (k *Private) Seat(
 	return m
 }
 
-// Find returns the number of the member that has these keys.
-func (k *Private) Find(c *spec.Chain) (member int, ok bool) {
-	// A member's proofs bind all its keys together, so one of them identifies it.
-	encryption := string(curve.AppendG1(nil, k.Decryption.Public1()))
-	for i, m := range c.Members {
-		if string(m.EncryptionKey) == encryption {
-			return i, true
-		}
-	}
-	return 0, false
-}
-
 // Format keeps the keys out of logs, whatever the verb.
 func (Private) Format(f fmt.State, _ rune) { fmt.Fprint(f, "[private keys]") }
 

@@ -20,12 +20,12 @@ func TestASeedAlwaysGivesTheSameKeys(t *testing.T) {
 	}
 }
 
-func TestFind(t *testing.T) {
+func TestSeatIn(t *testing.T) {
 	net := chaintest.New(1, 4, spec.Params{})
-	if i, ok := net.Keys[2].Find(net.Chain); i != 2 || !ok {
+	if i, ok := net.Keys[2].SeatIn(net.Committee(0)); i != 2 || !ok {
 		t.Errorf("member 2 was found as %d, %v", i, ok)
 	}
-	if _, ok := keys.Derive(keys.Seed{}).Find(net.Chain); ok {
+	if _, ok := keys.Derive(keys.Seed{}).SeatIn(net.Committee(0)); ok {
 		t.Error("a stranger was found")
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/sys/version"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/whole"
 )
 
 // A cluster runs real services and engines, with real files, over a fake clock
@@ -306,7 +307,7 @@ func (m *member) noteBallot(message wire.Message) {
 func (m *member) Send(message wire.Message, to ...int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, own := range wire.Contents(message) {
+	for _, own := range whole.Contents(message) {
 		m.noteBallot(own)
 	}
 	data := wire.Encode(message)

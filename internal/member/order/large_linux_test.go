@@ -15,6 +15,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/member/spread"
 	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/testkit/whole"
 )
 
 var (
@@ -185,7 +186,7 @@ func (c *cluster) collude(faulty, honest []int) {
 		if p, ok := m.(*wire.QuorumPiece); ok && c.members[to].service == nil && int(p.Piece.Index) == to {
 			go c.tell(to, spoilt(p), honest...)
 		}
-		for _, said := range wire.Contents(m) {
+		for _, said := range whole.Contents(m) {
 			if v, ok := said.(*wire.Vote); ok && int(v.Turn) < *wastedTurns && !played[v.Turn] {
 				played[v.Turn] = true
 				go play(v.Turn)

@@ -12,6 +12,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/whole"
 )
 
 // Of ten members in groups of four, 0, 4 and 8 sort, if they are in reach. Member 5 is the first maker.
@@ -68,7 +69,7 @@ func TestOnlyAFirstTryGoesThroughSorters(t *testing.T) {
 		c.settle(upTo(10)...)
 		posted := map[uint32]bool{}
 		c.dropWhen(func(from, _ int, m wire.Message) bool {
-			for _, said := range wire.Contents(m) {
+			for _, said := range whole.Contents(m) {
 				if v, ok := said.(*wire.Vote); ok && is[*wire.Letters](m) {
 					posted[v.Turn] = true
 				}

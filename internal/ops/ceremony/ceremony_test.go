@@ -49,7 +49,7 @@ func TestEveryOperatorGetsTheSameChain(t *testing.T) {
 	}
 	chain := chaintest.Must(LoadGenesis(GenesisPath(out)))
 	peers := chaintest.Must(ReadPeers(PeersPath(out)))
-	if member, ok := chaintest.Must(keyfolder.LoadKeys(dirs[0])).Find(chain); !ok || member != 3 || len(peers) != len(chain.Members) || peers[chain.Members[member].Name] != "dan.example:7100" {
+	if member, ok := chaintest.Must(keyfolder.LoadKeys(dirs[0])).SeatIn(chain.Committee(0)); !ok || member != 3 || len(peers) != len(chain.Members) || peers[chain.Members[member].Name] != "dan.example:7100" {
 		t.Errorf("dan is member %d (%v) among %v", member, ok, peers)
 	}
 	later := params

@@ -1,4 +1,5 @@
-// Package whole shows tests and attackers the blocks that travel in pieces, as if they had been sent whole.
+// Package whole shows tests and attackers the blocks that travel in pieces, and the messages
+// that travel in letters, as if they had been sent whole.
 package whole
 
 import (

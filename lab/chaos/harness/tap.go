@@ -16,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/testkit/whole"
 	"tallyglass.example/tallyglass/lab/check/history"
 )
 
@@ -69,7 +70,7 @@ func (t *tap) note(sender int, m wire.Message) {
 	case *wire.Quorum:
 		votes = m.Votes
 	case *wire.Letters:
-		for _, own := range wire.Contents(m) {
+		for _, own := range whole.Contents(m) {
 			t.note(sender, own)
 		}
 	case *wire.Signatures:
