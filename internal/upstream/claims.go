@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"context"
-	"io"
 	"net/http"
 
 	"tallyglass.example/tallyglass/internal/registry"
@@ -13,13 +12,5 @@ import (
 func (s *Server) Submit(ctx context.Context, c *spec.Chain, claim registry.Signed) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	address := s.base + pathOn(c, "draws?claim=%x", claim.Bytes())
-	request, err := http.NewRequestWithContext(withAllowance(ctx), http.MethodPost, address, nil)
-	if err != nil {
-		return
-	}
-	if response, err := s.do(request); err == nil {
-		_, _ = io.CopyN(io.Discard, response.Body, maxProblemBytes) // so that the connection can be used again
-		_ = response.Body.Close()
-	}
+	_, _ = s.request(ctx, http.MethodPost, pathOn(c, "draws?claim=%x", claim.Bytes()), maxProblemBytes)
 }

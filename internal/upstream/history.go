@@ -22,7 +22,7 @@ func (s *Server) History(ctx context.Context, c *spec.Chain, want history.Want) 
 	if s.archive {
 		return s.historyFromTiles(ctx, c, want)
 	}
-	body, err := s.getUntilDone(ctx, pathOn(c, "%s", api.HistoryPath(want)), answerLimit(c, want))
+	body, err := s.request(ctx, http.MethodGet, pathOn(c, "%s", api.HistoryPath(want)), answerLimit(c, want))
 	return parseAnswer(c, want, body, err)
 }
 

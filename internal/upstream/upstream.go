@@ -105,17 +105,6 @@ func (s Server) AsSecond() *Server {
 // Close drops idle connections.
 func (s *Server) Close() { s.http.CloseIdleConnections() }
 
-// do refuses "101 Switching Protocols". Package http gives the bare connection
-// as that answer's body, and no context or time limit ends a read from it.
-func (s *Server) do(request *http.Request) (*http.Response, error) {
-	response, err := s.http.Do(request)
-	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
-		_ = response.Body.Close() // it is not wanted
-		return nil, fmt.Errorf("%w answer: it switches protocols", spec.ErrMalformed)
-	}
-	return response, err
-}
-
 // A Refusal is an answer other than 200.
 type Refusal struct {
 	Status int
@@ -136,10 +125,6 @@ func (s *Server) get(ctx context.Context, path string, wait time.Duration, limit
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait+requestTimeout+time.Duration(limit/slowestLink)*time.Second)
 	defer cancel()
-	return s.getUntilDone(ctx, path, limit)
-}
-
-func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]byte, error) {
 	return s.request(ctx, http.MethodGet, path, limit)
 }
 
@@ -149,11 +134,15 @@ func (s *Server) request(ctx context.Context, method, path string, limit int) ([
 		return nil, err
 	}
 	request.Header.Set("Accept", api.Binary)
-	response, err := s.do(request)
+	response, err := s.http.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
+	// Package http gives the bare connection as this answer's body, and no context or time limit ends a read from it.
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		return nil, fmt.Errorf("%w answer: it switches protocols", spec.ErrMalformed)
+	}
 	if s.onHeader != nil {
 		s.onHeader(response.Header)
 	}
