@@ -51,11 +51,7 @@ func (s *Services) missingRounds() (most uint64) {
 		store.Seals:       perEpoch * uint64(s.Chain.EpochsPerBlock),
 	}
 	for kind, each := range roundsPerRecord {
-		var rounds uint64
-		for _, hole := range s.store.Missing(kind) {
-			rounds += hole.Len() * each
-		}
-		most = max(most, rounds)
+		most = max(most, each*store.Count(s.store.Missing(kind)))
 	}
 	return most
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/sys/host"
 )
 
@@ -18,12 +19,7 @@ func (m *member) metrics() *prometheus.Registry {
 		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tallyglass", Name: name, Help: help}, value))
 	}
 	flag := func(name, help string, isSet func() bool) {
-		gauge(name, help, func() float64 {
-			if isSet() {
-				return 1
-			}
-			return 0
-		})
+		gauge(name, help, func() float64 { return status.GaugeOf(isSet()) })
 	}
 	counter := func(name, help string, value func() uint64) {
 		opts := prometheus.CounterOpts{Namespace: "tallyglass", Name: name, Help: help}
