@@ -2,7 +2,6 @@ package reveal
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -10,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tallyglass.example/tallyglass/internal/crypto/dealing"
 	"tallyglass.example/tallyglass/internal/crypto/mask"
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
@@ -21,7 +19,6 @@ import (
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
-	"tallyglass.example/tallyglass/internal/sys/background"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
@@ -154,14 +151,6 @@ func (s *Service) Run(ctx context.Context) error {
 		g.Go(func() error { return task(ctx) })
 	}
 	return g.Wait()
-}
-
-// A preparation is the work on one epoch. It yields nil if the epoch has to be fetched first, and later the epoch.
-type preparation struct {
-	number uint64
-	result chan Epoch
-	cancel context.CancelFunc
-	ready  Epoch // if it is waiting for the machine of a later committee
 }
 
 // seatOf returns this member's seat in the committee that opens a round, or nil.
@@ -348,122 +337,6 @@ func (s *Service) queueForDisk(ctx context.Context, next uint64, opened []spec.O
 	}
 }
 
-// startPreparing abandons the last preparation, which a skip ahead may have left waiting.
-func (s *Service) startPreparing(ctx context.Context, g *errgroup.Group, last preparation, number uint64) preparation {
-	if last.cancel != nil {
-		last.cancel()
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	p := preparation{number: number, result: make(chan Epoch, 2), cancel: cancel}
-	g.Go(func() error { return s.prepare(ctx, p) })
-	return p
-}
-
-// prepare waits until the store holds an epoch's seal and shares.
-func (s *Service) prepare(ctx context.Context, p preparation) error {
-	for told := false; ; {
-		head := s.Store.Head()
-		if head.Sealed >= s.Chain.HeightOf(p.number) {
-			if !told && !s.awaitTurn(ctx, p.number) {
-				return nil
-			}
-			e, err := s.loadInTime(p.number)
-			if err == nil {
-				p.result <- e
-				return nil
-			}
-			if !lacking(err) {
-				return fmt.Errorf("preparing epoch %d: %w", p.number, err)
-			}
-			if !told {
-				p.result <- nil
-				told = true
-			}
-		}
-		if !delay.Until(ctx, head.Changed) {
-			return nil
-		}
-	}
-}
-
-// awaitTurn has members prepare an epoch one after another, since all want it at the same moment, and
-// some may share a machine. It uses at most a quarter of the time that is left. It is false if ctx ends.
-func (s *Service) awaitTurn(ctx context.Context, epoch uint64) bool {
-	seat := s.Roster.SeatIn(s.Chain.CommitteeAt(epoch))
-	if seat == nil {
-		return true
-	}
-	spread := min(s.timeToPrepare(epoch)/4, time.Duration(s.Chain.RoundsPerEpoch)*s.Chain.Period())
-	wait := spread * time.Duration(seat.Self) / time.Duration(seat.Size())
-	// In steps, so that a clock that jumps ahead is noticed.
-	for step := s.Chain.Period(); wait > 0 && s.timeToPrepare(epoch) > 2*spread; wait -= step {
-		if !delay.Sleep(ctx, min(wait, step)) {
-			return false
-		}
-	}
-	return true
-}
-
-// timeToPrepare lasts until a period before an epoch is due.
-func (s *Service) timeToPrepare(epoch uint64) time.Duration {
-	return s.Chain.Due(s.Chain.FirstRound(epoch) - 1).Sub(s.Now())
-}
-
-var errNoSeat = errors.New("this member holds no keys of that epoch's committee")
-
-// lacking reports whether a read failed only because the member lacks the record, or what it needs to use it.
-func lacking(err error) bool {
-	return errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrMissing) ||
-		errors.Is(err, errNoSeat) || errors.Is(err, spec.ErrUnknownCommittee)
-}
-
-// loadInTime works in the background for as long as there is time.
-func (s *Service) loadInTime(number uint64) (Epoch, error) {
-	return s.load(number, s.Next()-1, s.timeToPrepare(number))
-}
-
-// load prepares an epoch's rounds after opened. It reads first, so that a hole costs no thread.
-// If the background has not finished within wait, it starts again at the usual priority. On
-// a busy machine, background work can stand behind the check of a block for many seconds.
-func (s *Service) load(number, opened uint64, wait time.Duration) (Epoch, error) {
-	sealed, err := s.Store.Epoch(number)
-	if err != nil {
-		return nil, err
-	}
-	committee, err := s.Chain.CommitteeOf(sealed.Header)
-	if err != nil {
-		return nil, err
-	}
-	seat := s.Roster.SeatIn(committee)
-	if seat == nil {
-		return nil, errNoSeat
-	}
-	shares, err := s.Store.Shares(number)
-	if err != nil {
-		return nil, err
-	}
-	set := dealing.Set{Commitments: shares.Commitments, Shares: shares.Encrypted}
-	prepare := func() (Epoch, error) { return Prepare(committee, sealed, set, seat.Self, seat.Keys.Decryption, opened) }
-	if wait <= 0 {
-		return prepare()
-	}
-	var e Epoch
-	done := make(chan error, 1)
-	go func() {
-		time.Sleep(offpeak.Delay(s.Chain.Params, s.Now())) // an epoch is wanted just as a round has opened
-		done <- background.Each(1, func(int) (err error) {
-			e, err = prepare()
-			return err
-		})
-	}()
-	select {
-	case err := <-done:
-		return e, err
-	case <-time.After(wait):
-		return prepare()
-	}
-}
-
 // write stores opened rounds. Only then can the API see them.
 func (s *Service) write(ctx context.Context) error {
 	var waiting []openedRound
@@ -489,72 +362,4 @@ func (s *Service) write(ctx context.Context) error {
 		}
 		s.noteLevel()
 	}
-}
-
-func (s *Service) answer(ctx context.Context) error {
-	reply := func(to int, request wire.Message) error {
-		first := request.(*wire.WantRounds).First
-		held, err := sendRounds(s.Store, s.Net, to, first)
-		// The round after the store's newest is on its way to the disk, unless it was skipped.
-		beingWritten := first == s.Store.Head().Round+1 && first <= s.lastOpened.Load()
-		if !held && first < s.Next() && !beingWritten {
-			s.lost.asked(to, first)
-		}
-		return err
-	}
-	if err := s.requests.Serve(ctx, reply); err != nil {
-		return fmt.Errorf("reading rounds for a peer: %w", err)
-	}
-	return nil
-}
-
-// history is the part of the store that peers' questions are answered from.
-type history interface {
-	Head() store.Head
-	Openings(first, last uint64) ([]spec.Opening, error)
-	Round(round uint64) (*spec.Round, error)
-}
-
-// sendRounds sends the openings that are held from a round on, and reports whether there
-// were any. An asker that is better off skipping ahead is first shown the newest round.
-func sendRounds(h history, net wire.Network, to int, first uint64) (held bool, err error) {
-	newest := h.Head().Round
-	reply := &wire.Openings{First: first}
-	openings, err := readUpToHole(h, first, min(newest, first+openingsPerMessage-1))
-	if err != nil {
-		return false, err
-	}
-	for _, opening := range openings {
-		reply.Points = append(reply.Points, opening[:]...)
-	}
-	held = len(reply.Points) > 0
-	behind := newest - min(first, newest)
-	if behind > 2*Pipeline || (behind > Pipeline && !held) {
-		round, err := h.Round(newest)
-		if err == nil {
-			net.Send(&wire.Newest{Round: round.Bytes()}, to)
-		} else if !lacking(err) {
-			return false, err
-		}
-	}
-	if held {
-		net.Send(reply, to)
-	}
-	return held, nil
-}
-
-// readUpToHole returns the openings from first through last, or fewer if some are lacking.
-// It halves the range until that reads, because a read costs the same for one as for many.
-func readUpToHole(h history, first, last uint64) ([]spec.Opening, error) {
-	for first <= last {
-		openings, err := h.Openings(first, last)
-		if !lacking(err) {
-			return openings, err
-		}
-		if first == last {
-			break
-		}
-		last = first + (last-first)/2
-	}
-	return nil, nil
 }
