@@ -205,6 +205,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Where the documents disagreed](contradictions.md)
 - [Remainders that no test shows](remainders.md)
 - [Folders and names, and the product's size](folders-and-names.md) (version 2)
+- [A smaller product: the servers and the Go client](a-smaller-product-servers.md)
 - [A newcomer's trial of the documents](newcomer-trial.md) (version 2)
 - [A second trial: calls, exports, setting up and Solidity](second-trial.md)
 - [A model's trial of the README and the architecture page](readers-trial.md)
