@@ -135,10 +135,7 @@ func (s *Service) Observe(from int, m wire.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.claims[from] = claim.Committee
-	select {
-	case s.claimed <- struct{}{}:
-	default:
-	}
+	delay.Wake(s.claimed)
 }
 
 // Requests returns what a maker should try to put in its block.
@@ -345,10 +342,7 @@ func (s *Service) askClaimants(ctx context.Context) {
 			s.Net.Send(s.wantLineage(), peers...)
 			continue
 		}
-		select {
-		case <-s.claimed:
-		case <-ctx.Done():
-		}
+		delay.Until(ctx, s.claimed)
 	}
 }
 
@@ -368,16 +362,7 @@ func (s *Service) receive(ctx context.Context) error {
 		}
 		return nil
 	}
-	for {
-		select {
-		case notice := <-s.messages.C:
-			if err := s.messages.Handle(notice, handle); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return nil
-		}
-	}
+	return s.messages.Serve(ctx, handle)
 }
 
 // take returns the request if it is valid and new.
