@@ -95,3 +95,12 @@ Tickets added nothing to the wait for shares. The slow tenth lost its time in th
 ## What was not tried
 Repeats, lost packets, a load of readers beside the tickets, `bad-postmarks`, and a flood together with faults. The dead and the flood had the short lookahead only.
 The spike's 19.5 s is still unexplained. It ran on five shared cores, and here each member had one.
+
+## The repeats
+**The question.** Do 1,000 tickets a second raise the lag's p99 by more than 10%, or was it the hosts? This plan was committed before the runs.
+
+Six healthy runs of 60 rounds take turns on the same 40 machines, laid out as above: without tickets, with, and so on three times. None is dropped or repeated.
+
+1. The figure is the lag p99 at verifying clients. The rise is the median of the three runs with tickets over the median of the three without. The limit is met if that is at most 10%.
+2. The rise is called real only if all three runs with tickets are above all three without, which chance does once in twenty.
+3. Each pair's ratio, the p50 and what the hosts took are reported beside it. They explain, and do not change the verdict.
