@@ -48,8 +48,8 @@ that host's part there with --host. Then give all their records to "bench report
 			if c.Dir == "" && (c.Host != "" || len(layout.Members) > 0) {
 				return errors.New("--hosts and --host need a --dir")
 			}
-			if len(layout.Members) == 0 && c.Sites+len(c.Spells)+len(c.Turns) > 0 {
-				return errors.New("--sites, --spells and --turns need --hosts")
+			if len(layout.Members) == 0 && c.Sites+len(c.Spells)+len(c.Turns)+len(c.LoadHosts) > 0 {
+				return errors.New("--load-hosts, --sites, --spells and --turns need --hosts")
 			}
 			if c.Host != "" {
 				return bench.RunHost(cmd.Context(), c)
@@ -100,6 +100,7 @@ that host's part there with --host. Then give all their records to "bench report
 	f.StringSliceVar(&layout.Members, "hosts", nil, "lay the members out over these hosts, and start nothing")
 	f.StringSliceVar(&layout.Attackers, "attacker-hosts", nil, "and the attackers over these (default the same)")
 	f.StringSliceVar(&layout.Mirrors, "mirror-hosts", nil, "and the mirrors over these (default the same)")
+	f.StringSliceVar(&c.LoadHosts, "load-hosts", nil, "and the load and the offices over these, which have no server (default the mirrors' hosts)")
 	f.IntVar(&c.Sites, "sites", 0, "those lists go round so many sites, and each mirror chooses members of its own")
 	f.StringSliceVar(&c.Spells, "spells", nil, "on those hosts, play these in turn under the load, in place of --rounds: "+bench.SpellForm)
 	f.StringSliceVar(&c.Turns, "turns", nil, "the variants that --bin plays round by round, from round 0 on; each is reported apart")

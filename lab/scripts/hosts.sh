@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # hosts.sh BIN DIR [FLAG...] tries a run for several hosts on this machine, with a network namespace for each host.
-# Two sites have a host for members and two for mirrors each. BIN holds tallyglass and tallylab. It needs root.
+# Two sites have a host for members, two for mirrors and one for the load each. BIN holds tallyglass and tallylab. It needs root.
 set -euo pipefail
 bin=$(realpath "$1") dir=$(realpath -m "$2")
 shift 2
@@ -8,7 +8,7 @@ shift 2
 mount -t tmpfs namespaces /run
 ip link add hub type bridge
 ip link set hub up
-hosts=(10.0.0.{1..6})
+hosts=(10.0.0.{1..8})
 for host in "${hosts[@]}"; do
   ip netns add "$host"
   ip link add "to$host" master hub up type veth peer name eth0 netns "$host"
@@ -18,7 +18,7 @@ for host in "${hosts[@]}"; do
 done
 
 "$bin/tallylab" bench --dir "$dir" --bin "$bin/tallyglass" --sites 2 --hosts 10.0.0.1,10.0.0.2 \
-  --mirrors 4 --mirror-hosts 10.0.0.3,10.0.0.4,10.0.0.5,10.0.0.6 "$@"
+  --mirrors 4 --mirror-hosts 10.0.0.3,10.0.0.4,10.0.0.5,10.0.0.6 --load-hosts 10.0.0.7,10.0.0.8 "$@"
 for host in "${hosts[@]}"; do
   ip netns exec "$host" "$bin/tallylab" bench --dir "$dir" --host "$host" 2>"$dir/logs/$host.log" &
 done

@@ -64,6 +64,8 @@ type Config struct {
 	Sites  int      // that the hosts are listed round; a mirror's first upstreams are of its own
 	Spells []string // to play in turn under the load, each in the [SpellForm]; they decide the window
 	Turns  []string // the variants that a build plays round by round, from round 0 on and over again
+	// LoadHosts carry the load and the offices, and no server. If there are none, the mirrors' hosts do.
+	LoadHosts []string
 }
 
 const (
@@ -147,6 +149,9 @@ func open(c Config) (*bench, error) {
 	}
 	layout := c.Config
 	layout.Mirrors += c.Relays
+	if slices.Contains(c.LoadHosts, c.Host) {
+		layout.Host = "" // no process of the devnet is here
+	}
 	net, err := devnet.Open(layout)
 	if err != nil {
 		return nil, err
@@ -250,11 +255,13 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	var loadErr, nodeErr, faultErr, shopErr error
 	if b.loaded() {
 		readers.Go(func() { loadErr = b.applyLoad(ctx, result, begin, end) })
+	}
+	if b.loaded() || len(b.LoadHosts) > 0 {
 		readers.Go(func() { result.Pulse, result.LoadPulse = b.takePulses(ctx) })
 	}
 	readers.Go(func() { nodeErr = b.watchInNode(reading) })
 	readers.Go(func() { faultErr = errors.Join(b.playFaults(reading), b.playSpells(reading)) })
-	if b.Shop.Rate > 0 && len(b.mirrors) > 0 {
+	if b.Shop.Rate > 0 && b.carriesLoad() {
 		readers.Go(func() { result.Sales, shopErr = b.sellTickets(ctx, begin, end) })
 	}
 	if b.DrawFlood > 0 {

@@ -46,6 +46,8 @@ const (
 	recovery = 14 * time.Second
 	// A fault strikes this long before a round is due, which leaves nobody time to notice it first.
 	worstMoment = 10 * time.Millisecond
+	// crashLength is how long after a crash of all mirrors they are started again.
+	crashLength = time.Second
 )
 
 // planFaults makes the window a few healthy rounds, and then a step for each fault.
@@ -106,7 +108,7 @@ func (b *bench) define(s *step) error {
 	case s.name == "crash":
 		s.victims, s.struck, s.outage = b.targets, 0, true
 		s.strike = func(ctx context.Context) error {
-			back := time.Now().Add(time.Second)
+			back := time.Now().Add(crashLength)
 			err := b.stop(s.victims, syscall.SIGKILL)
 			delay.Sleep(ctx, time.Until(back))
 			return err

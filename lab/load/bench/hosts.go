@@ -94,14 +94,25 @@ func (l Layout) check(c Config) error {
 	switch {
 	case c.Flood || c.Crowd != nil || c.Relays+c.TypeScriptClients+len(c.Faults) > 0:
 		return errors.New("a run on several hosts has no --flood, --leases, --relays or --ts-clients, and --spells in place of --faults")
-	case c.Sites < 0 || len(l.Members)%sites+len(l.Mirrors)%sites+c.Mirrors%sites > 0:
+	case c.Sites < 0 || len(l.Members)%sites+len(l.Mirrors)%sites+len(c.LoadHosts)%sites+c.Mirrors%sites > 0:
 		return errors.New("each of the --sites needs as many hosts, and as many mirrors, as the others")
 	case (c.loaded() || len(c.Cores) > 0) && (c.Mirrors == 0 || len(l.Mirrors) == 0 || c.Mirrors%len(l.Mirrors) > 0):
 		return errors.New("a load or --cores needs --mirror-hosts, with as many --mirrors on each as on the others")
-	case len(c.Spells) > 0 && (c.Load.Waiters == 0 || c.Down > 0 || c.Attack != "" || c.WatchMembers || c.Clients == 0):
-		return errors.New("--spells needs --waiters and --clients, and cannot go with --down, --attack or --watch-members")
+	case len(c.LoadHosts) > 0 && (c.Mirrors == 0 || len(c.Cores) > 0 || !apart(c.LoadHosts, l.hosts(c))):
+		return errors.New("--load-hosts needs --mirrors, cannot go with --cores, and names each host once and none that has a server")
+	case len(c.Spells) > 0 && (c.Load.Waiters == 0 || c.Down > 0 || c.WatchMembers || c.Clients == 0):
+		return errors.New("--spells needs --waiters and --clients, and cannot go with --down or --watch-members")
+	case c.Attack != "" && slices.ContainsFunc(c.Spells, strikesMembers):
+		return errors.New("an attack takes every member that may be faulty, so no spell can kill or freeze others")
 	}
 	return nil
+}
+
+func distinct(hosts []string) []string { return slices.Compact(slices.Sorted(slices.Values(hosts))) }
+
+// apart reports whether some hosts all differ, and none is among the others.
+func apart(some, others []string) bool {
+	return len(distinct(slices.Concat(some, others))) == len(some)+len(distinct(others))
 }
 
 // RunHost starts and measures one host's part of a layout, and writes its record into the folder.
@@ -148,7 +159,7 @@ func RunHost(ctx context.Context, here Config) error {
 	result.Load = nil // the saved form has all of it
 	running := b.local(b.net.Members[:c.Members-c.Down])
 	return rig.WriteJSON(filepath.Join(c.Dir, "record-"+c.Host+".json"), record{
-		Host: c.Host, Hosts: slices.Compact(slices.Sorted(slices.Values(c.Hosts))), First: b.first, Last: b.last,
+		Host: c.Host, Hosts: distinct(slices.Concat(c.Hosts, c.LoadHosts)), First: b.first, Last: b.last,
 		Result: result, Running: len(running), Up: names(b.up), Watched: names(b.watched), Clients: b.clients,
 		History: b.history, Servers: b.servers, Load: saved.Bytes(), Spells: b.spells, Turns: c.Turns, Readings: b.readings,
 	})
@@ -157,8 +168,7 @@ func RunHost(ctx context.Context, here Config) error {
 // prepareHost is [bench.prepare] for a layout. All hosts work out the same window, and then each keeps its own part.
 func (b *bench) prepareHost() (err error) {
 	b.listNearFirst()
-	hosts := len(slices.Compact(slices.Sorted(slices.Values(b.Hosts[b.Members:]))))
-	if hosts > 0 {
+	if hosts := len(b.carriers()); hosts > 0 {
 		l := &b.Load
 		l.Rate, l.Waiters, l.Streams, l.Connections = l.Rate/hosts, l.Waiters/hosts, l.Streams/hosts, l.Connections/hosts
 		l.URLs, l.Cores = urls(b.net.Mirrors[:b.Mirrors/max(1, b.Sites)]), 2 // the lead must not depend on a host's cores
@@ -170,12 +180,18 @@ func (b *bench) prepareHost() (err error) {
 		}
 		b.Rounds, b.struck, b.readings = b.last-b.first+1, map[uint64][]string{}, map[uint64]reading{}
 	}
+	if slices.ContainsFunc(b.spells, func(s spell) bool { return s.has(mirrorsCrash) }) {
+		b.Load.Overtime = time.Minute
+	}
 	if err := b.corrupt(); err != nil {
 		return err
 	}
 	b.keepLocal()
 	if len(b.mirrors) == 0 {
-		b.Load, b.Cores, b.DrawFlood = load.Config{}, nil, 0
+		b.Cores, b.DrawFlood = nil, 0
+	}
+	if !b.carriesLoad() { // the rest tells real clients how to list their mirrors
+		b.Load = load.Config{Shipped: b.Load.Shipped, List: b.Load.List, Busy: b.Load.Busy}
 	}
 	if err := b.arrangeServers(); err != nil {
 		return err
@@ -183,6 +199,16 @@ func (b *bench) prepareHost() (err error) {
 	b.aimLoad()
 	return nil
 }
+
+// carriers returns the hosts that share the load and the offices.
+func (b *bench) carriers() []string {
+	if len(b.LoadHosts) > 0 {
+		return b.LoadHosts
+	}
+	return distinct(b.Hosts[b.Members:])
+}
+
+func (b *bench) carriesLoad() bool { return len(b.Hosts) == 0 || slices.Contains(b.carriers(), b.Host) }
 
 // listNearFirst has each mirror choose members of its own site, and other ones than the site's other mirrors do.
 func (b *bench) listNearFirst() {
@@ -205,12 +231,16 @@ func (b *bench) listNearFirst() {
 	}
 }
 
-// aimLoad gives this host's readers the mirrors of its site, and its own by loopback. With lists of one, they have only those.
+// aimLoad gives this host's readers the mirrors of its site, and its own by loopback. With lists of one, they have only those, if there are any.
 func (b *bench) aimLoad() {
-	if len(b.mirrors) == 0 {
+	first, sites := slices.Index(b.LoadHosts, b.Host), max(1, b.Sites)
+	if len(b.mirrors) > 0 {
+		first = slices.Index(b.net.Mirrors, b.mirrors[0])
+	} else if first < 0 {
 		return
+	} else {
+		b.Load.FirstClient = first * b.Load.Waiters // or every host would draw the same lists
 	}
-	first, sites := slices.Index(b.net.Mirrors, b.mirrors[0]), max(1, b.Sites)
 	b.Load.URLs = nil
 	for m, p := range b.net.Mirrors {
 		address, _ := url.Parse(p.URL) // the devnet made it
@@ -219,7 +249,7 @@ func (b *bench) aimLoad() {
 		}
 		if slices.Contains(b.mirrors, p) {
 			address.Host = net.JoinHostPort("127.0.0.1", address.Port())
-		} else if b.Load.List == 1 || m%sites != first%sites {
+		} else if (b.Load.List == 1 && len(b.mirrors) > 0) || m%sites != first%sites {
 			continue
 		}
 		b.Load.URLs = append(b.Load.URLs, address.String())

@@ -59,6 +59,8 @@ func (b *bench) arrangeServers() error {
 	}
 	if len(b.Cores) > 0 {
 		return b.pin()
+	} else if len(b.Hosts) > 0 { // there, a busy mirror is given a larger host
+		return nil
 	}
 	// The devnet gives all mirrors the same share of the cores, but an operator would give a busy one more.
 	// The kernel shares full cores by thread, so that takes threads in proportion to its work, and the others have two.

@@ -19,18 +19,19 @@ import (
 
 // The troubles that a spell may have.
 const (
-	healthy     = "healthy"
-	dead        = "dead"   // f members, evenly over the sites
-	freeze      = "freeze" // f members, first those that a mirror has chosen, anew for each measured round
-	lossSingly  = "loss"
-	lossInBurst = "bursts"
-	mirrorsDead = "mirrors" // one of each site
+	healthy      = "healthy"
+	dead         = "dead"   // f members, evenly over the sites
+	freeze       = "freeze" // f members, first those that a mirror has chosen, anew for each measured round
+	lossSingly   = "loss"
+	lossInBurst  = "bursts"
+	mirrorsDead  = "mirrors" // one of each site
+	mirrorsCrash = "crash"   // all of them, in the spell's first round, for crashLength
 )
 
-var troubles = []string{healthy, dead, freeze, lossSingly, lossInBurst, mirrorsDead}
+var troubles = []string{healthy, dead, freeze, lossSingly, lossInBurst, mirrorsDead, mirrorsCrash}
 
 // SpellForm says what [Config.Spells] may hold.
-const SpellForm = "TROUBLE=ROUNDS, where a trouble is healthy, dead, freeze, loss, bursts or mirrors, or several joined by +, " +
+const SpellForm = "TROUBLE=ROUNDS, where a trouble is healthy, dead, freeze, loss, bursts, mirrors or crash, or several joined by +, " +
 	"and ROUNDS is a count, or COUNTxN to measure every Nth"
 
 const (
@@ -52,6 +53,11 @@ type spell struct {
 }
 
 func (s spell) has(trouble string) bool { return slices.Contains(strings.Split(s.Name, "+"), trouble) }
+
+func strikesMembers(text string) bool {
+	s, _, _, _ := parseSpell(text) // planSpells refuses a bad one
+	return s.has(dead) || s.has(freeze)
+}
 
 func parseSpell(text string) (s spell, count, every uint64, err error) {
 	name, rounds, _ := strings.Cut(text, "=")
@@ -83,13 +89,20 @@ func planSpells(texts []string, first, recovery uint64) (spells []spell, last ui
 			return nil, 0, err
 		}
 		if (before.has(dead) && !s.has(dead)) || (before.has(mirrorsDead) && !s.has(mirrorsDead)) {
+			if before.has(dead) && s.has(dead) { // only the mirrors return
+				spells = append(spells, spell{Name: dead, First: next, End: next + recovery})
+			}
 			next += recovery
 		}
 		if i == len(texts) {
 			break
 		}
 		s.First = next
-		if s.has(dead) || s.has(lossSingly) || s.has(lossInBurst) {
+		begins := func(trouble string) bool { return s.has(trouble) && !before.has(trouble) }
+		if begins(dead) || begins(lossSingly) || begins(lossInBurst) {
+			if s.has(mirrorsCrash) {
+				return nil, 0, fmt.Errorf("the crash in %q would be over before its other troubles are measured; begin those a spell earlier", text)
+			}
 			next += leadIn
 		}
 		for range count {
@@ -157,7 +170,9 @@ func (b *bench) playSpells(ctx context.Context) (err error) {
 		}
 		delay.Sleep(ctx, time.Until(due)-min(strikeEarly, b.chain.Period()/5))
 		victims := b.local(b.killedIn(s))
-		err = errors.Join(err, signal(freezing, syscall.SIGSTOP), kill(without(victims, killed)), b.start(without(killed, victims)))
+		dying := without(victims, killed)
+		members := without(dying, b.mirrors)
+		err = errors.Join(err, signal(freezing, syscall.SIGSTOP), kill(members), b.start(without(killed, victims)))
 		killed = victims
 		for _, p := range slices.Concat(killed, frozen) {
 			b.struck[round] = append(b.struck[round], p.Name)
@@ -171,8 +186,27 @@ func (b *bench) playSpells(ctx context.Context) (err error) {
 		} else if round == s.First && time.Now().After(due) {
 			return fmt.Errorf("the spell %s did not begin on time", s.Name)
 		}
+		var crashing []*devnet.Process
+		if round == s.First && s.has(mirrorsCrash) {
+			crashing = without(b.mirrors, killed)
+		}
+		if err := b.strikeMirrors(ctx, due, without(dying, members), crashing); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// strikeMirrors kills mirrors as the burst of a round is about to begin. Those that crash start again.
+func (b *bench) strikeMirrors(ctx context.Context, due time.Time, dying, crashing []*devnet.Process) error {
+	if len(dying)+len(crashing) == 0 || !delay.Sleep(ctx, time.Until(due)-worstMoment) {
+		return nil
+	}
+	if err := b.stop(slices.Concat(dying, crashing), syscall.SIGKILL); err != nil || len(crashing) == 0 {
+		return err
+	}
+	delay.Sleep(ctx, time.Until(due)-worstMoment+crashLength)
+	return b.start(crashing)
 }
 
 func without(all, some []*devnet.Process) []*devnet.Process {

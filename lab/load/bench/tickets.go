@@ -23,11 +23,11 @@ func (b *bench) listOffices() {
 	}
 }
 
-// sellTickets runs this host's part of the offices. They are dealt out to the hosts of mirrors, and use the same ones as the load.
+// sellTickets runs this host's part of the offices. They are dealt out to the hosts of the load, and use the same mirrors.
 func (b *bench) sellTickets(ctx context.Context, begin, end time.Time) (*draws.Sales, error) {
 	stall := draws.Stall{Shop: b.Shop, Of: 1, Chain: b.chain, URLs: b.Load.URLs, Dir: filepath.Join(b.net.Dir, "offices")}
 	if len(b.Hosts) > 0 {
-		hosts := slices.Compact(slices.Sorted(slices.Values(b.Hosts[b.Members:])))
+		hosts := b.carriers()
 		stall.Index, stall.Of = slices.Index(hosts, b.Host), len(hosts)
 	}
 	return stall.Run(ctx, begin, end)
