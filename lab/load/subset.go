@@ -12,6 +12,15 @@ func (r *Result) LagIn(rounds []uint64) Times {
 	return lag.Times()
 }
 
+// ReadsIn returns the times of the reads in the periods after some rounds, and how many of them were lost.
+func (r *Result) ReadsIn(rounds []uint64) (_ Times, lost int64) {
+	var reads Histogram
+	for _, number := range rounds {
+		reads.Merge(&r.tally.round(number).Reads)
+	}
+	return reads.Times(), reads[bucket(Forever)]
+}
+
 // CalmLagIn is [Result.LagIn] for the loads of several virtual machines. It leaves out a machine's
 // round if the host took much of that machine meanwhile, and says what share of the deliveries is left.
 func CalmLagIn(rounds []uint64, machines []*Result) (_ Times, share float64) {

@@ -17,10 +17,11 @@ for host in "${hosts[@]}"; do
   ip -n "$host" link set lo up
 done
 
-"$bin/tallylab" bench --dir "$dir" --bin "$bin/tallyglass" --sites 2 --hosts 10.0.0.1,10.0.0.2 \
+"$bin/tallylab" bench --dir "$dir/plan" --bin "$bin/tallyglass" --sites 2 --hosts 10.0.0.1,10.0.0.2 \
   --mirrors 4 --mirror-hosts 10.0.0.3,10.0.0.4,10.0.0.5,10.0.0.6 --load-hosts 10.0.0.7,10.0.0.8 "$@"
 for host in "${hosts[@]}"; do
-  ip netns exec "$host" "$bin/tallylab" bench --dir "$dir" --host "$host" 2>"$dir/logs/$host.log" &
+  cp -r "$dir/plan" "$dir/$host"
+  ip netns exec "$host" "$bin/tallylab" bench --dir "$dir/$host" --host "$host" 2>"$dir/$host.log" &
 done
 wait
-"$bin/tallylab" bench report "$dir"/record-*.json
+"$bin/tallylab" bench report "$dir"/*/record-*.json

@@ -25,6 +25,8 @@ type Merged struct {
 	Turns []Turn       `json:"turns,omitempty"`
 	// Misplayed are the rounds of spells in which more or fewer than f members were struck. No turn has them.
 	Misplayed []uint64 `json:"misplayed,omitempty"`
+	// Overdue are the rounds of spells, a crash's aside, that some waiter did not have within [load.Grace].
+	Overdue []uint64 `json:"overdue,omitempty"`
 }
 
 // Failures lists why the run's figures do not count, or not all of them.
@@ -32,6 +34,9 @@ func (m *Merged) Failures() []string {
 	failures := m.Result.Failures(false)
 	if m.Misplayed != nil {
 		failures = append(failures, fmt.Sprint("the hosts did not strike f members in the rounds ", m.Misplayed))
+	}
+	if m.Overdue != nil {
+		failures = append(failures, fmt.Sprintf("the rounds %v were over %v late", m.Overdue, load.Grace))
 	}
 	return failures
 }
@@ -73,8 +78,8 @@ func Merge(paths []string) (*Merged, error) {
 		return nil, err
 	}
 	if len(whole.Spells) > 0 {
-		merged.Misplayed = dropMisplayed(chain, whole)
-		merged.Turns, whole.Servers = turnsOf(records, whole, merged.Result), nil // a table of all rounds would mix them
+		merged.Misplayed, merged.Overdue = dropMisplayed(chain, whole), overdue(merged.Load, whole.Spells)
+		merged.Turns, whole.Servers = turnsOf(chain, records, whole, merged.Result), nil // a table of all rounds would mix them
 	}
 	whole.addDeliveries(chain, merged.Result, report)
 	return merged, nil

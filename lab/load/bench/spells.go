@@ -54,6 +54,8 @@ type spell struct {
 
 func (s spell) has(trouble string) bool { return slices.Contains(strings.Split(s.Name, "+"), trouble) }
 
+func (s spell) covers(round uint64) bool { return s.First <= round && round < s.End }
+
 func strikesMembers(text string) bool {
 	s, _, _, _ := parseSpell(text) // planSpells refuses a bad one
 	return s.has(dead) || s.has(freeze)
@@ -116,7 +118,7 @@ func planSpells(texts []string, first, recovery uint64) (spells []spell, last ui
 
 // spellAt returns the spell that lasts through a round, which is the zero one if none does.
 func (b *bench) spellAt(round uint64) spell {
-	if i := slices.IndexFunc(b.spells, func(s spell) bool { return s.First <= round && round < s.End }); i >= 0 {
+	if i := slices.IndexFunc(b.spells, func(s spell) bool { return s.covers(round) }); i >= 0 {
 		return b.spells[i]
 	}
 	return spell{}

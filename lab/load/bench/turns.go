@@ -52,11 +52,16 @@ type Turn struct {
 	Rounds []uint64     `json:"rounds"`           // that were measured
 	P99s   []Millis     `json:"lag_p99_by_round"` // in their order
 
+	Read      load.Times `json:"read_ms"`
+	LostReads int64      `json:"reads_lost"`
+	// After a crash, OnTime runs from the mirrors' start until every waiter had the newest round.
+	OnTime Millis `json:"waiters_on_time_ms,omitempty"`
+
 	// Calm is the lag without the rounds in which a mirror's virtual machine waited for its host. So much was left.
 	Calm      load.Times `json:"calm_lag_ms"`
 	CalmShare float64    `json:"calm_share"`
 
-	// These are for each member and round, on hosts that have no mirror. Packets include bare acknowledgements.
+	// These are for each member and round, on hosts that have no load. Packets include bare acknowledgements.
 	CPU     float64 `json:"cpu_ms_per_round"`
 	Packets float64 `json:"packets_per_round"`
 	Resent  float64 `json:"resent_per_round"`
@@ -80,7 +85,7 @@ func dropMisplayed(chain *spec.Chain, whole record) (misplayed []uint64) {
 }
 
 // turnsOf splits each spell by variant. The result must hold the load of all hosts.
-func turnsOf(records []record, whole record, result *Result) (turns []Turn) {
+func turnsOf(chain *spec.Chain, records []record, whole record, result *Result) (turns []Turn) {
 	variants := whole.Turns
 	if len(variants) == 0 {
 		variants = []string{""}
@@ -93,11 +98,35 @@ func turnsOf(records []record, whole record, result *Result) (turns []Turn) {
 			if k == slices.Index(variants, variant) && len(t.Rounds) > 0 {
 				t.addNotes(whole.Servers, result)
 				t.addHosts(records)
+				if s.has(mirrorsCrash) {
+					t.OnTime = onTime(millis(worstMoment-crashLength), millis(chain.Period()), slowestIn(result.Load, s))
+				}
 				turns = append(turns, t)
 			}
 		}
 	}
 	return turns
+}
+
+// slowestIn returns the greatest lag of each of a spell's rounds, measured or not.
+func slowestIn(l *load.Result, s spell) (slowest []Millis) {
+	for _, round := range l.Rounds {
+		if s.covers(round.Round) {
+			slowest = append(slowest, round.Slowest)
+		}
+	}
+	return slowest
+}
+
+// overdue returns the rounds that some waiter had too late. A crash gives all rounds overtime, but only its own may use that.
+func overdue(l *load.Result, spells []spell) (late []uint64) {
+	for _, round := range l.Rounds {
+		excused := slices.ContainsFunc(spells, func(s spell) bool { return s.has(mirrorsCrash) && s.covers(round.Round) })
+		if !excused && round.Slowest > millis(load.Grace) {
+			late = append(late, round.Round)
+		}
+	}
+	return late
 }
 
 func (t *Turn) name() string { return strings.TrimSuffix(t.Spell+", "+t.Variant, ", ") }
@@ -117,7 +146,8 @@ func (t *Turn) addNotes(servers []*server, result *Result) {
 	}
 	t.Struck, t.Active, t.Lag = percentile(struck, 50), percentile(active, 50), result.Load.LagIn(t.Rounds)
 	t.Table = window{rounds: t.Rounds, servers: servers, loads: result.loads()}.table(t.name())
-	t.Table.Took, t.Table.SlowRead, t.Table.Read = t.Lag.P99, 0, 0 // those of the worst round would pass for all rounds'
+	t.Read, t.LostReads = result.Load.ReadsIn(t.Rounds)
+	t.Table.Took, t.Table.SlowRead, t.Table.Read = t.Lag.P99, t.Read.P99, t.Read.P50 // those of the worst round would pass for all rounds'
 }
 
 func (t *Turn) addHosts(records []record) {
@@ -126,6 +156,8 @@ func (t *Turn) addHosts(records []record) {
 	for _, r := range records {
 		if r.Result.Load != nil {
 			t.ByHost, loads = append(t.ByHost, r.Result.Load.LagIn(t.Rounds)), append(loads, r.Result.Load)
+			continue
+		} else if len(r.Up) == 0 {
 			continue
 		}
 		for _, round := range t.Rounds {
@@ -147,10 +179,15 @@ func printTurns(w io.Writer, turns []Turn) {
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nspell\trounds\tstruck\tactive\tlag: p50\tp99\tp99.9\tmax\t"+
-		"calm\tthen: p50, p99, p99.9\ta member's round: CPU\tpackets\tsent again")
+		"calm\tthen: p50, p99, p99.9\ta member's round: CPU\tpackets\tsent again\treads lost")
 	for _, t := range turns {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%v\t%v\t%v\t%v\t%.0f%%\t%v, %v, %v\t%.1f ms\t%.0f\t%.2f\n", t.name(), len(t.Rounds), t.Struck, t.Active,
-			t.Lag.P50, t.Lag.P99, t.Lag.P999, t.Lag.Max, 100*t.CalmShare, t.Calm.P50, t.Calm.P99, t.Calm.P999, t.CPU, t.Packets, t.Resent)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%v\t%v\t%v\t%v\t%.0f%%\t%v, %v, %v\t%.1f ms\t%.0f\t%.2f\t%d\n", t.name(), len(t.Rounds), t.Struck, t.Active,
+			t.Lag.P50, t.Lag.P99, t.Lag.P999, t.Lag.Max, 100*t.CalmShare, t.Calm.P50, t.Calm.P99, t.Calm.P999, t.CPU, t.Packets, t.Resent, t.LostReads)
 	}
 	table.Flush()
+	for _, t := range turns {
+		if t.OnTime > 0 {
+			fmt.Fprintf(w, "in %s, every waiter was on time %v ms after the mirrors were started\n", t.name(), t.OnTime)
+		}
+	}
 }
