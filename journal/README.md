@@ -111,6 +111,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
 - [A chain for draws](chain-for-draws.md)
 - [Postmarks](postmarks.md), and [on real machines](postmarks-in-five-regions.md)
+- [The whole target at once](the-whole-target.md), and [pushed until it broke](pushed-until-it-broke.md)
 - [Keeping every ticket](keeping-every-ticket.md)
 - [Copies of an office's folder](copies-of-an-office.md)
 - [Selling postmarked tickets, and orders that are safe to repeat](selling-postmarked-tickets.md)

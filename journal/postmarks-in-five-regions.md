@@ -5,7 +5,7 @@ in health, with 39 dead and with 39 colluding, and within 12 s for listed organi
 [One machine](postmarks.md#results) cannot say: its members queue for the same cores, and its imitated distance leaves them quiet where real distance keeps them active.
 
 **The p99 was 9.04 to 9.06 s in all four cases, and no answer was wrong.** The 19.5 s did not come back: the slowest of 1.06 million results took 10.08 s.
-**But the lag's p99 missed.** It rose by 20% in health and by 27% with 39 dead, where 10% are allowed. The machines' hosts may be the cause, and these runs cannot tell.
+**But the lag's p99 missed.** It rose by 20% in health and by 27% with 39 dead, where 10% are allowed. These runs cannot tell why, but [three repeats](#the-repeats) in health found no rise.
 **And the first run with colluders halted,** since we had cut the lookahead to save time. With the default one, no ticket failed.
 
 Figures are measured, on 8d1478b5, unless they are called calculated.
@@ -93,7 +93,7 @@ Each leg has its mean over the quickest 90% of the ways to a mirror's readers, a
 Tickets added nothing to the wait for shares. The slow tenth lost its time in the mirror's sync and on the hop to it, which both include any wait for a core. The offices keep their files on the mirrors' disks here, which may add to that.
 
 ## What was not tried
-Repeats, lost packets, a load of readers beside the tickets, `bad-postmarks`, and a flood together with faults. The dead and the flood had the short lookahead only.
+Repeats with faulty members, lost packets, `bad-postmarks`, and a flood together with faults. The dead and the flood had the short lookahead only.
 The spike's 19.5 s is still unexplained. It ran on five shared cores, and here each member had one.
 
 ## The repeats
@@ -104,3 +104,20 @@ Six healthy runs of 60 rounds take turns on the same 40 machines, laid out as ab
 1. The figure is the lag p99 at verifying clients. The rise is the median of the three runs with tickets over the median of the three without. The limit is met if that is at most 10%.
 2. The rise is called real only if all three runs with tickets are above all three without, which chance does once in twenty.
 3. Each pair's ratio, the p50 and what the hosts took are reported beside it. They explain, and do not change the verdict.
+
+**The p99 fell by 1.5%, from 79.6 to 78.4 ms, so the limit is met and no rise is real.** The product was that of 68920fde, on new machines. No answer was wrong, and none of 359,928 tickets failed.
+
+    tallylab bench --dir run --bin tallyglass --members 120 --uplink none --sites 5 --hosts ... --mirrors 20 --mirror-hosts ... \
+        --lookahead 166s --warmup 24s --rounds 60    # and with --tickets 1000
+
+| run | tickets | lag: p50, p99, max | p99 against the run before | stolen, %: mean, worst, worst mirror | a member's CPU a round, ms | order to result: p99, max, in s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 | none | 54.9, 79.6, 86 | | 1.9, 14, 1.5 | 52 | |
+| 9 | 1,000 a second | 54.7, 77.4, 90 | -3% | 2.4, 26, 5.2 | 152 | 9.04, 9.09 |
+| 10 | none | 54.8, 76.3, 95 | | 1.4, 7, 3.1 | 51 | |
+| 11 | 1,000 a second | 55.9, 78.4, 204 | +3% | 1.1, 7, 3.3 | 149 | 9.04, 9.19 |
+| 12 | none | 57.3, 95.7, 124 | | 1.4, 21, 21 | 49 | |
+| 13 | 1,000 a second | 56.2, 79.9, 128 | -17% | 1.0, 6, 6.5 | 150 | 9.04, 9.10 |
+
+The one high p99 had no tickets, and is the one run in which a host took a fifth of a mirror's machine. Runs 1 and 3 had such a machine too, so the suspicion was right, and tickets do not make a machine be robbed more.
+The goal of no rise at all cannot be told from noise, which is about 3%. The worst single delivery was later with tickets in all three pairs. The rises with 39 dead and 39 colluding were not repeated.

@@ -213,11 +213,11 @@ func (r *run) measure(ctx context.Context) (*tally, error) {
 	running.Go(func() { r.watch(watching, watched) })
 	delay.Sleep(ctx, time.Until(r.Start))
 	before := cpuSeconds()
-	delay.Sleep(ctx, time.Until(r.end))
+	whole := delay.Sleep(ctx, time.Until(r.end)) // the clock cannot tell, since it may have been set back meanwhile
 	t := newTally()
 	t.CPU = cpuSeconds() - before
 	t.First, t.Last, t.Crowd, t.Window = r.first, r.last, r.Waiters+r.Streams, r.end.Sub(r.Start)
-	if now := time.Now(); now.Before(r.end) { // only what has had its grace is owed
+	if now := time.Now(); !whole && now.Before(r.end) { // only what has had its grace is owed
 		t.Last, t.Window = r.chain.RoundAt(now.Add(-Grace)), max(0, now.Sub(r.Start))
 	}
 	running.Wait()
