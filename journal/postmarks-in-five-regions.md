@@ -119,5 +119,5 @@ Six healthy runs of 60 rounds take turns on the same 40 machines, laid out as ab
 | 12 | none | 57.3, 95.7, 124 | | 1.4, 21, 21 | 49 | |
 | 13 | 1,000 a second | 56.2, 79.9, 128 | -17% | 1.0, 6, 6.5 | 150 | 9.04, 9.10 |
 
-The one high p99 had no tickets, and is the one run in which a host took a fifth of a mirror's machine. Runs 1 and 3 had such a machine too, so the suspicion was right, and tickets do not make a machine be robbed more.
+The one high p99 had no tickets, and is the one run in which a host took a fifth of a mirror's machine. Runs 1 and 3 had such a machine too, which bears the suspicion out. We saw no sign that tickets make a host take more.
 The goal of no rise at all cannot be told from noise, which is about 3%. The worst single delivery was later with tickets in all three pairs. The rises with 39 dead and 39 colluding were not repeated.

@@ -7,7 +7,7 @@ Is every answer right, is anything lost, and where does the time go? One machine
 After all mirrors crashed, every waiter was on time 3.4 and 3.5 s after their start, where 4 are required. **But there are two misses.**
 
 - **48 of 452,592 tickets failed.** They were at three machines, and the first at each was of the crash. [The cause](#the-tickets-that-failed) is a buyer that gives up after 2 s.
-- **Lag missed 95 ms at p50 and 130 at p99,** with 101 to 102 and 174 to 193. The limit is about 100. Real clients beside the mirrors had a median of 88 to 92, so the rest is on the way to the crowd's machines, and in them.
+- **Lag missed 95 ms at p50 and 130 at p99,** with 101 to 102 and 174 to 193 while all mirrors were up. The limit is about 100. Real clients beside the mirrors had a median of 88 to 92, so the rest is on the way to the crowd's machines, and in them.
 
 The product was that of 68920fde, and the laboratory that of 74d5188f. Times are in ms, and are measured unless they are called calculated.
 
@@ -60,7 +60,7 @@ A crash touched two rounds. The last mirror served the first of them at 1.5 s, h
 That is within the 5 s that P32 allows from a mirror's having the round. The slowest read of either run took 4.8 s.
 
 ## Where the time goes
-The limit is the quickest that any round reached the worst mirror's store, plus the CPU time of its first copies over its cores. With 39 faulty, distance alone is 85 of it (calculated). **The p50 is at the limit, and the p99 within twice.**
+The limit is the quickest that any round reached the worst mirror's store, plus the CPU time of its first copies over its cores. With 39 faulty, distance alone is 85 of it (calculated). **The p99 is just within twice the limit, and 2.2 to 2.3 times it while mirrors are dead.**
 A phase has when half, 90% and the last had finished in the median round, and in brackets the last of any round.
 
 | | 39 colluding | and some mirrors die | 39 dead | and some mirrors die |
@@ -90,7 +90,7 @@ Each leg has its mean over the quickest 90% of the ways to a mirror's readers, a
 | the last mirror: waited for others; was a slower machine | 37; 8 of 45 | 12; 3 of 15 | 22; 8 of 30 | 8; 2 of 10 |
 
 **Why the last were last**
-1. **The last mirror mostly waited for shares,** in the farthest region. Otherwise it lost its time in its sync or its broadcast, nearly always on one of three machines.
+1. **The last mirror mostly waited for shares,** in the farthest region. Otherwise it lost its time in its sync or its broadcast, mostly on the same few machines.
 2. **The long tail begins after the mirrors have written.** They had all served by 118 in the median round, and the last waiter's socket had the round at 217 to 260. Between the two lie only the kernels, the tunnels and the hosts.
    With 39 dead, the p99 at the 25 machines of the load went from 103 to 252. With colluders the two worst had 250 and 295, and their hosts took 32 and 45% of them. Those that lost under 3% had 103 to 174, by their region.
 3. **While the busy mirror is dead, its waiters get each round by their second rank,** which a mirror sends later. That is the 50 ms more at the 90%.
