@@ -212,6 +212,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [The open bugs in full](open-bugs.md)
 - [Remainders that no test shows](remainders.md)
 - [Folders and names, and the product's size](folders-and-names.md) (version 2)
+- [Less to read](less-to-read.md): the pages have their lengths, and the product does not
 - [A smaller product: the servers and the Go client](a-smaller-product-servers.md)
 - [A newcomer's trial of the documents](newcomer-trial.md) (version 2)
 - [A second trial: calls, exports, setting up and Solidity](second-trial.md)

@@ -56,13 +56,13 @@ A round cost a healthy member 62 ms of CPU and 618 packets there. Among 300 memb
 ## Lag against clients and members
 Each mark is a run of about 12 rounds, and lines join the medians. The *baseline* is the first version that did the whole job. [The journal](side-by-side.md) has every run and its flags.
 
-![Lag against waiting clients](../../docs/lag-clients.svg)
-![Lag against members](../../docs/lag-members.svg)
+![Lag against waiting clients](lag-clients.svg)
+![Lag against members](lag-members.svg)
 
 **The series are no fair race,** since each version ran under its own load generator. The comparison under a common one failed to start.
 The release's slow runs, with 1,000 clients and with 200 members, are unexplained, and may come from a short warm-up. To draw the plots again:
 
-    go run -C experiments ./plot ../journal/results/side-by-side.csv ../docs
+    go run -C experiments ./plot ../journal/results/side-by-side.csv ../journal/results
 
 ## Beside Nchan and nginx
 These are microseconds of a server's CPU, in three alternate runs. A read had four cores, and a delivery one, with 15,000 clients.
