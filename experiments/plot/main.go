@@ -1,6 +1,6 @@
 // Command plot draws the lag of recorded runs as SVG, against clients and against members.
 //
-//	go run -C experiments ./plot ../journal/results/side-by-side.csv ../docs
+//	go run -C experiments ./plot ../journal/results/side-by-side.csv ../journal/results
 //
 // Every run is a mark, and a line joins the medians of each series.
 package main
