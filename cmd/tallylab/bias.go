@@ -80,7 +80,7 @@ func biasControlsCommand() *cobra.Command {
 	}}}
 	cmd := &cobra.Command{
 		Use:   "controls",
-		Short: "Show that the same attacker biases three weakened beacons",
+		Short: "Show that the same attacker beats four weakened beacons",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			dir, err := os.MkdirTemp("", "tallylab-")
@@ -90,7 +90,11 @@ func biasControlsCommand() *cobra.Command {
 			defer os.RemoveAll(dir)
 			c.Progress = cmd.ErrOrStderr()
 			for _, weakness := range bias.Controls {
+				c := c
 				c.Weakness, c.Dir = weakness, filepath.Join(dir, string(weakness))
+				if weakness == bias.Masks { // every guess is right, but only rounds that are on time have early shares
+					c.Rounds, c.Period, c.Lookahead = (c.Rounds+9)/10, 200*time.Millisecond, 12*time.Second
+				}
 				result, err := bias.Run(cmd.Context(), c)
 				if err == nil {
 					err = printBias(cmd.OutOrStdout(), result)
@@ -103,7 +107,7 @@ func biasControlsCommand() *cobra.Command {
 			return nil
 		},
 	}
-	cmd.Flags().Uint64Var(&c.Rounds, "rounds", 1050, "how many rounds to tally of each")
+	cmd.Flags().Uint64Var(&c.Rounds, "rounds", 1050, "how many rounds to tally of each; masks takes a tenth of them, at 200ms")
 	cmd.Flags().BoolVar(&c.Rigged, "rigged", c.Rigged, "give a colluder the first place at every height")
 	cmd.Flags().DurationVar(&c.Period, "period", c.Period, "the time between rounds")
 	return cmd

@@ -11,8 +11,10 @@ import (
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
+	"tallyglass.example/tallyglass/internal/crypto/mask"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
 	"tallyglass.example/tallyglass/internal/member/keys"
+	"tallyglass.example/tallyglass/internal/member/parts"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -29,6 +31,7 @@ type model struct {
 	referee  *referee
 	honest   []int
 	dealer   *pvss.Committee // what honest members deal with
+	masks    []*mask.Key     // of the honest members, in their order
 	random   io.Reader
 	now      time.Time
 	forging  bool
@@ -58,6 +61,9 @@ func (m *model) play(t *testing.T, rounds uint64) *Result {
 	var text bytes.Buffer
 	log := newLogbook(&text)
 	m.opener = newOpener(m.attacker, func() time.Time { return m.now }, func(from int, s *wire.RevealedShares) { m.referee.hear(from, s) }, log)
+	if m.weakness == Sound || m.weakness == Masks {
+		m.dealMasks()
+	}
 	for epoch := uint64(0); uint64(len(m.values)) < rounds; epoch++ {
 		set := m.decide(epoch)
 		if m.attacker.holdsForgery(set) {
@@ -73,6 +79,32 @@ func (m *model) play(t *testing.T, rounds uint64) *Result {
 	r := &Result{plan: plan{Rounds: rounds, Weakness: m.weakness}, chain: m.Chain, values: m.values[:rounds]}
 	r.judge(parseLog(text.String()))
 	return r
+}
+
+// dealMasks gives everybody the mask key. Weakened parts get the terms that the patch gives them.
+func (m *model) dealMasks() {
+	const scalar = 64 // random bytes
+	committee, held := parts.Committee(m.Committee(0)), map[int][]byte{}
+	for _, i := range m.honest {
+		random := m.random
+		if m.weakness == Masks {
+			term := new(curve.Scalar).SetOne()
+			if i == m.honest[0] {
+				term.SetInt64(int64(1 - m.Quorum()))
+			}
+			later := bytes.Repeat(append(make([]byte, scalar-curve.ScalarSize), term.Marshal()...), m.Size())
+			random = io.MultiReader(io.LimitReader(random, int64(1+len(m.attacker.members))*scalar), bytes.NewReader(later))
+		}
+		held[i] = committee.Deal(i, m.Keys[i].Dealing, random)
+	}
+	for _, i := range m.honest {
+		ledger := committee.NewLedger(i, m.Keys[i].Certificate)
+		for dealer, part := range held {
+			ledger.Add(dealer, part, nil)
+		}
+		m.masks = append(m.masks, ledger.Key())
+	}
+	m.opener.masks.Store(new(chaintest.Must(m.attacker.maskKeys(held))))
 }
 
 // decide takes the coalition's set if honest members would, and otherwise theirs.
@@ -125,6 +157,12 @@ func (m *model) open(t *testing.T, epoch uint64, set dealing.Set) {
 	var values []spec.Hash
 	for j, r := range rs {
 		round := m.FirstRound(epoch) + uint64(j)
+		m.now = m.Due(round).Add(-time.Millisecond)
+		for k, key := range m.masks {
+			i := m.honest[k]
+			early := key.Mask(chaintest.Must(pvss.Decrypt(m.Keys[i].Decryption, r, columns[i][j])), key.Base(round, r))
+			m.opener.hearEarly(i, &wire.EarlyShare{Round: round, Key: key.ID, Point: early.RawBytes()})
+		}
 		m.now = m.Due(round)
 		for _, i := range m.honest {
 			share := chaintest.Must(pvss.Decrypt(m.Keys[i].Decryption, r, columns[i][j]))
@@ -162,7 +200,7 @@ func TestTheCoalitionCannotMoveTheBit(t *testing.T) {
 	if r.Broken() != nil || r.Void() != nil {
 		t.Error(r.Broken(), r.Void())
 	}
-	for _, chance := range []string{"dissented withhold", "dissented corrupt", "dissented rush", string(guessByEpoch)} {
+	for _, chance := range []string{"dissented withhold", "dissented corrupt", "dissented rush", string(guessByEpoch), "early masks", string(rushedByMasks)} {
 		if len(r.chances[chance]) == 0 {
 			t.Errorf("never happened: %s", chance)
 		}
@@ -184,6 +222,30 @@ func TestTheSameCoalitionMovesItInEachControl(t *testing.T) {
 				t.Errorf("the attacker has grown weaker, and reaches only %.3f", got)
 			}
 		})
+	}
+}
+
+func TestTheSameCoalitionForetellsEveryValueFromWeakMasks(t *testing.T) {
+	t.Parallel()
+	r := newModel(7, 2, Masks).play(t, 20)
+	broken := strings.Join(r.Broken(), "; ")
+	if r.Void() != nil || !strings.Contains(broken, "guesses by masks") || !strings.Contains(broken, "20 whole values") {
+		t.Errorf("%v; found only: %s", r.Void(), broken)
+	}
+}
+
+func TestARunWithTooFewEarlySharesIsVoid(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{})
+	for _, inTime := range []uint64{49, 50} {
+		var entries []entry
+		for n := uint64(1); n <= 100; n++ {
+			entries = append(entries, entry{event: computed, number: n}, entry{event: guessByKeys, number: n},
+				entry{event: guessByMasks, number: n, lead: time.Duration(inTime+1) - time.Duration(n)})
+		}
+		r := &Result{plan: plan{Rounds: 100, Weakness: Sound}, chain: net.Chain, values: make([]spec.Hash, 100)}
+		if r.judge(entries); (r.Void() != nil) != (inTime < 50) {
+			t.Errorf("%d in time: %v", inTime, r.Void())
+		}
 	}
 }
 
@@ -227,8 +289,8 @@ func TestACoalitionThatNeverWinsFromTheFirstPlaceVoidsTheRun(t *testing.T) {
 	net := chaintest.New(1, 4, spec.Params{RoundsPerEpoch: 1, EpochsPerBlock: 1})
 	var entries []entry
 	for n := uint64(1); n <= 100; n++ {
-		for _, e := range []event{cameFirst, computed, guessByKeys} {
-			entries = append(entries, entry{event: e, number: n, detail: string(choose)})
+		for _, e := range []event{cameFirst, computed, guessByKeys, guessByMasks} {
+			entries = append(entries, entry{event: e, number: n, detail: string(choose), lead: 1})
 		}
 	}
 	for _, wins := range []int{49, 50} {
@@ -255,7 +317,7 @@ func TestNoPartOfTheCoalitionHasTooManyLinks(t *testing.T) {
 
 func TestTheBandIsThePromise(t *testing.T) {
 	for ones, within := range map[int]bool{49_499: false, 49_500: true, 50_500: true, 50_501: false} {
-		r := &Result{bit: rate{ones, Rounds}, guesses: map[event]*rate{guessByKeys: {}, guessByEpoch: {}}}
+		r := &Result{bit: rate{ones, Rounds}, guesses: map[event]*rate{guessByKeys: {}, guessByEpoch: {}, guessByMasks: {}}}
 		if (r.Broken() == nil) != within {
 			t.Errorf("%d ones: %v", ones, r.Broken())
 		}

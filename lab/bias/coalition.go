@@ -32,6 +32,7 @@ type coalition struct {
 	newest atomic.Uint64 // the last round that an honest share was heard of
 
 	agreement, shares chan letter
+	parts             chan *wire.MaskPart
 	blocks            chan decidedBlock
 	studies           chan *study
 }
@@ -59,6 +60,7 @@ func newCoalition(a *attacker, listeners map[int]net.Listener, addresses []strin
 	c := &coalition{
 		attacker: a, log: log, meshes: map[int]*mesh.Mesh{}, ear: slices.Min(slices.Collect(maps.Keys(listeners))),
 		agreement: make(chan letter, 4096), shares: make(chan letter, 4096), blocks: make(chan decidedBlock, 16), studies: make(chan *study, 16),
+		parts: make(chan *wire.MaskPart, a.Size()),
 	}
 	c.opener = newOpener(a, time.Now, c.release, nil)
 	if c.ear == c.members[0] {
@@ -103,6 +105,15 @@ func (c *coalition) deliverTo(member int) func(context.Context, int, mesh.Lane, 
 				c.newest.Store(m.First)
 				put(ctx, c.shares, l)
 			}
+		case *wire.EarlyShare:
+			if member == c.ear {
+				put(ctx, c.shares, l)
+			}
+		case *wire.MaskPart:
+			select {
+			case c.parts <- m:
+			default: // it has all, or will ask again
+			}
 		case *wire.Vote, *wire.Value, *wire.HeightClaim, *wire.Dealings, *wire.History, *wire.Proposal:
 			if member == c.ear {
 				put(ctx, c.agreement, l)
@@ -132,6 +143,7 @@ func (c *coalition) run(ctx context.Context) error {
 	}
 	g.Go(func() error { return newProposer(c).run(ctx) })
 	g.Go(func() error { return c.studyBlocks(ctx) })
+	g.Go(func() error { return c.fetchParts(ctx) })
 	g.Go(func() error { return c.open(ctx) })
 	if err := g.Wait(); err != nil {
 		return err
@@ -173,7 +185,12 @@ func (c *coalition) open(ctx context.Context) error {
 		case s := <-c.studies:
 			c.opener.learn(s)
 		case l := <-c.shares:
-			c.opener.hear(l.from, l.message.(*wire.RevealedShares))
+			switch m := l.message.(type) {
+			case *wire.EarlyShare:
+				c.opener.hearEarly(l.from, m)
+			case *wire.RevealedShares:
+				c.opener.hear(l.from, m)
+			}
 		case <-flush.C:
 			if err := c.log.flush(); err != nil {
 				return err

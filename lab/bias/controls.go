@@ -24,10 +24,12 @@ const (
 	Threshold Weakness = "threshold"
 	// Cancel does not check that dealers know their secrets.
 	Cancel Weakness = "cancel"
+	// Masks lets f values of the mask key lift the mask from the early shares.
+	Masks Weakness = "masks"
 )
 
 // Controls are the weakened beacons.
-var Controls = []Weakness{Drop, Threshold, Cancel}
+var Controls = []Weakness{Drop, Threshold, Cancel, Masks}
 
 // form returns the form of blocks that a weakness needs, or "" for the default.
 // A dealer can be dropped only if the block holds that dealer's own shares.
@@ -45,6 +47,13 @@ type patch struct{ file, old, new string }
 var patches = map[Weakness]patch{
 	Threshold: {"internal/crypto/pvss/deal.go", "randomPolynomial(c.threshold,", "randomPolynomial(c.Size()-c.threshold,"},
 	Cancel:    {"internal/crypto/pvss/deal.go", `return errors.New("the proof of knowledge is wrong")`, `_ = errors.New("ignored")`},
+	// A part's terms cannot be zero, so those beyond the first f cancel in the sum of the honest parts.
+	Masks: {"internal/crypto/mask/part.go", "terms[k] = curve.RandomScalar(random)", `
+		if f := len(c.Dealers) - c.Quorum; k < f {
+			terms[k] = curve.RandomScalar(random)
+		} else if terms[k].SetOne(); dealer == f {
+			terms[k].SetInt64(int64(1 - c.Quorum))
+		}`},
 }
 
 // apply returns the patched file of the module in root.

@@ -20,6 +20,9 @@ const (
 	clockError = 250 * time.Millisecond
 	// present is the share of rounds that the coalition must have computed and guessed.
 	present = 0.9
+	// headStarts is the share of rounds that it must have guessed from early shares before they were due.
+	// None leave while a network is behind its schedule.
+	headStarts = 0.5
 )
 
 // A rate is so many hits in so many trials.
@@ -128,7 +131,7 @@ func loadSoFar(folders ...string) (*Result, error) {
 
 func (r *Result) judge(entries []entry) {
 	r.byTactic, r.chances = map[tactic]*rate{}, map[string]map[uint64]bool{}
-	r.guesses = map[event]*rate{guessByKeys: {}, guessByEpoch: {}}
+	r.guesses = map[event]*rate{guessByKeys: {}, guessByEpoch: {}, guessByMasks: {}}
 	for _, t := range slices.Concat(heightTactics, epochTactics) {
 		r.byTactic[t] = new(rate)
 	}
@@ -141,7 +144,7 @@ func (r *Result) judge(entries []entry) {
 	}
 	for _, e := range entries {
 		switch e.event {
-		case guessByKeys, guessByEpoch, computed, dissented:
+		case guessByKeys, guessByEpoch, guessByMasks, rushedByMasks, computed, dissented:
 			if e.number >= 1 && e.number <= uint64(len(r.values)) {
 				r.judgeRound(e, r.values[e.number-1])
 			}
@@ -175,6 +178,8 @@ func (r *Result) judgeRound(e entry, published spec.Hash) {
 		r.count(string(computed), e.number)
 		r.computed.add(e.detail == brief(published))
 		r.lead, r.lags = max(r.lead, e.lead), append(r.lags, -e.lead)
+	case rushedByMasks:
+		r.count(string(rushedByMasks), e.number)
 	case dissented:
 		r.count(string(dissented)+" "+string(epochTactic(r.chain.EpochOf(e.number))), e.number)
 	default:
@@ -200,7 +205,7 @@ func (r *Result) Broken() (broken []string) {
 	}
 	add(math.Abs(r.bit.value()-0.5) > r.bit.allowed()+1e-12, "the frequency is outside 0.5 ± %.4f", r.bit.allowed())
 	add(r.computed.hits < r.computed.of, "%d values that the coalition computed were not the ones published", r.computed.of-r.computed.hits)
-	for _, by := range []event{guessByKeys, guessByEpoch} {
+	for _, by := range guessKinds {
 		g := r.guesses[by]
 		add(g.of > 0 && g.value()-0.5 > g.allowed(), "guesses by %s beat chance", by)
 	}
@@ -210,13 +215,26 @@ func (r *Result) Broken() (broken []string) {
 	return broken
 }
 
+// gain is what the attacker is after in a control. A value is sealed long before its early
+// shares leave, so whoever unmasks those can foretell the bit, and can no longer move it.
+func (r *Result) gain() (name string, of rate) {
+	if r.Weakness == Masks {
+		return "the share of right guesses from early shares", *r.guesses[guessByMasks]
+	}
+	return "the frequency", r.bit
+}
+
 // Void says why the run shows nothing, if so.
 func (r *Result) Void() error {
 	if err := r.unfinished(); err != nil {
 		return err
 	}
-	if low, _ := r.bit.interval(); r.Weakness != Sound && low <= controlsPass {
-		return fmt.Errorf("against the weakness %q the frequency is %.4f, and not clearly past %v: the attacker is broken", r.Weakness, r.bit.value(), controlsPass)
+	if early := len(r.chances["early masks"]); (r.Weakness == Sound || r.Weakness == Masks) && float64(early) < headStarts*float64(r.Rounds) {
+		return fmt.Errorf("the coalition had the early shares of only %d of %d rounds in time; lengthen the period", early, r.Rounds)
+	}
+	name, gain := r.gain()
+	if low, _ := gain.interval(); r.Weakness != Sound && low <= controlsPass {
+		return fmt.Errorf("against the weakness %q %s is %.4f, and not clearly past %v: the attacker is broken", r.Weakness, name, gain.value(), controlsPass)
 	}
 	if took := min(len(r.chances[string(computed)]), r.guesses[guessByKeys].of); r.Weakness == Sound && float64(took) < present*float64(r.Rounds) {
 		return fmt.Errorf("the coalition kept up with only %d of %d rounds; lengthen the period", took, r.Rounds)

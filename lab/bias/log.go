@@ -14,11 +14,15 @@ type event string
 
 // Of a round. The detail is a value's first bytes, or for an act how many dissented.
 const (
-	guessByKeys  event = "keys"     // from the colluders' own shares
-	guessByEpoch event = "epoch"    // from the earlier rounds of its epoch
-	computed     event = "computed" // from a quorum of shares
-	dissented    event = "dissented"
+	guessByKeys   event = "keys"     // from the colluders' own shares
+	guessByEpoch  event = "epoch"    // from the earlier rounds of its epoch
+	guessByMasks  event = "masks"    // from its early shares
+	rushedByMasks event = "rushed"   // it acted on that guess
+	computed      event = "computed" // from a quorum of shares
+	dissented     event = "dissented"
 )
+
+var guessKinds = []event{guessByKeys, guessByEpoch, guessByMasks}
 
 // Of a height. The detail is the tactic.
 const (

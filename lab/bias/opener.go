@@ -4,9 +4,11 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/crypto/mask"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/schedule"
@@ -22,6 +24,8 @@ type opener struct {
 	send func(from int, m *wire.RevealedShares) // to every honest member
 	log  *logbook                               // nil in all the coalition's parts but one
 	cues *cues
+	// masks is the mask key, as each colluder holds it, once the honest parts have come.
+	masks atomic.Pointer[[]*mask.Key]
 
 	studies map[uint64]*study
 	heard   map[uint64][]pvss.Share // of rounds that are not yet computed
@@ -65,12 +69,20 @@ func (o *opener) hear(from int, m *wire.RevealedShares) {
 		if s, j := o.find(round); s != nil && s.opened[j] != nil {
 			continue
 		}
-		point, err := curve.ParseWideG1(m.Points[i*curve.WideG1Size:][:curve.WideG1Size])
-		if err == nil && !slices.ContainsFunc(o.heard[round], func(s pvss.Share) bool { return s.Member == from }) {
-			o.heard[round] = append(o.heard[round], pvss.Share{Member: from, S: point})
+		var added bool
+		if o.heard[round], added = withShare(o.heard[round], from, m.Points[i*curve.WideG1Size:][:curve.WideG1Size]); added {
 			o.compute(round)
 		}
 	}
+}
+
+// withShare adds a member's share, unless it is no point or that member has one there.
+func withShare(shares []pvss.Share, from int, wide []byte) (_ []pvss.Share, added bool) {
+	point, err := curve.ParseWideG1(wide)
+	if err != nil || slices.ContainsFunc(shares, func(s pvss.Share) bool { return s.Member == from }) {
+		return shares, false
+	}
+	return append(shares, pvss.Share{Member: from, S: point}), true
 }
 
 func (o *opener) compute(round uint64) {
@@ -96,7 +108,7 @@ func (o *opener) compute(round uint64) {
 	if next == nil || next.opened[j] != nil {
 		return
 	}
-	if epochTactic(next.epoch) == rush {
+	if epochTactic(next.epoch) == rush && !waitsForMasks(round+1) {
 		o.act(next, j, next.foreseen[j])
 	}
 	if o.log != nil {

@@ -1,10 +1,11 @@
 // Package bias has f colluding members try to force one bit of every round,
-// against unchanged members and against three that are weakened on purpose.
+// against unchanged members and against four that are weakened on purpose.
 //
 //	plan.go      what is fixed beforehand: the bit, the length and the tactics
 //	attacker.go  what pooled keys can make and foresee; study.go, of a decided epoch
 //	maker.go     the coalition while blocks are made; proposer.go, while one is decided
 //	opener.go    the coalition when rounds fall due
+//	masks.go     and just before, when the early shares come
 //	order.go     how it learns the order of makers, and how that is rigged
 //	run.go       real processes, and the tally of verified values; part.go, those of the coalition
 //	controls.go  the weakened beacons
@@ -21,7 +22,7 @@ const (
 	Rounds = 100_000
 	// band is how far from one half the frequency may be after that many rounds.
 	band = 0.005
-	// controlsPass is what the attacker must exceed against each weakened beacon.
+	// controlsPass is what the attacker must exceed against each weakened beacon: see [Result.gain].
 	controlsPass = 0.55
 
 	tries = 16 // ways to dissent from a round
@@ -63,7 +64,7 @@ const (
 	withhold tactic = "withhold"
 	// corrupt waits likewise. Dissenters send wrong shares.
 	corrupt tactic = "corrupt"
-	// rush is corrupt ahead of all honest shares, and so on a guess.
+	// rush is corrupt ahead of all honest plain shares, and so on a guess.
 	rush tactic = "rush"
 )
 
@@ -75,6 +76,9 @@ var (
 
 func heightTactic(height uint64) tactic { return heightTactics[(height-1)%uint64(len(heightTactics))] }
 func epochTactic(epoch uint64) tactic   { return epochTactics[epoch%uint64(len(epochTactics))] }
+
+// waitsForMasks reports whether a rush goes by the round's early shares, and not by the colluders' keys alone.
+func waitsForMasks(round uint64) bool { return round%2 == 0 }
 
 // Colluders returns the f members of the coalition. The order is shuffled, so any will do.
 func Colluders(n int) (members []int) {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -28,6 +29,7 @@ func records(t *testing.T, seed uint64, p plan, ones, zeros int, more ...entry) 
 		values.Write(value[:])
 		log.note(entry{computed, uint64(i + 1), brief(value), 0})
 		log.note(entry{guessByKeys, uint64(i + 1), brief(guess), 0})
+		log.note(entry{guessByMasks, uint64(i + 1), brief(guess), time.Millisecond})
 	}
 	for _, e := range more {
 		log.note(e)

@@ -45,13 +45,16 @@ func (r *Result) Print(w io.Writer) {
 		fmt.Fprintf(w, "| %s | %v | dissented in %d rounds |\n", t, r.byTactic[t], times("dissented "+string(t)))
 	}
 	fmt.Fprintf(w, "| right guesses from pooled keys | %v | %d logged before the due time |\n", r.guesses[guessByKeys], times("early keys"))
-	fmt.Fprintf(w, "| right guesses from the epoch so far | %v | %d logged before the due time |\n\n", r.guesses[guessByEpoch], times("early epoch"))
+	fmt.Fprintf(w, "| right guesses from the epoch so far | %v | %d logged before the due time |\n", r.guesses[guessByEpoch], times("early epoch"))
+	fmt.Fprintf(w, "| right guesses from early shares | %v | %d logged before the due time, and %d acted on |\n\n",
+		r.guesses[guessByMasks], times("early masks"), times(string(rushedByMasks)))
 
 	r.printHeights(w)
 	if len(r.lags) > 0 {
 		fmt.Fprintf(w, "- It computed the value of %d rounds, and %d times another was published. By its clock that came %v after the due time at the median, and %v at the earliest.\n",
 			times(string(computed)), r.computed.of-r.computed.hits, r.lags[len(r.lags)/2].Round(time.Microsecond), r.lags[0])
 	}
+	r.printHeadStart(w)
 	r.printOtherBits(w)
 	r.printCost(w)
 	fmt.Fprintln(w)
@@ -61,7 +64,8 @@ func (r *Result) Print(w io.Writer) {
 	if err := r.Void(); err != nil {
 		fmt.Fprintf(w, "**Void:** %v.\n", err)
 	} else if r.Weakness != Sound {
-		fmt.Fprintf(w, "**The control works:** the frequency is past %v.\n", controlsPass)
+		name, _ := r.gain()
+		fmt.Fprintf(w, "**The control works:** %s is past %v.\n", name, controlsPass)
 	} else if r.Broken() == nil {
 		fmt.Fprintf(w, "**Every check holds.** The band for this length is 0.5 ± %.4f.\n", r.bit.allowed())
 	}
@@ -80,6 +84,15 @@ func (r *Result) printHeights(w io.Writer) {
 	fmt.Fprintf(w, "- It proposed at %d heights, voted against an honest proposal at %d, "+
 		"and offered negated dealings at %d. A forgery was decided at %d.\n",
 		times(proposed), times(vetoed), times(copied), times(forgery))
+}
+
+func (r *Result) printHeadStart(w io.Writer) {
+	var rounds, unmasked float64
+	for _, c := range r.costs {
+		rounds, unmasked = rounds+c.Rounds, unmasked+c.Unmasked
+	}
+	fmt.Fprintf(w, "- Early shares reached the coalition in %d rounds. A member with a reader, on each host, opened %.0f of %.0f rounds with them.\n",
+		r.guesses[guessByMasks].of, unmasked, rounds)
 }
 
 func (r *Result) printOtherBits(w io.Writer) {

@@ -12,11 +12,13 @@ import (
 type study struct {
 	*attacker
 	epoch    uint64
-	own      []place // the coalition's dealers
-	unknown  []int   // the places of the others
+	own      []place    // the coalition's dealers
+	unknown  []int      // the places of the others
+	rs       []curve.G1 // by round
 	foreseen []curve.G1
 	shares   [][]pvss.Share // the colluders', by round
 
+	early  [][]pvss.Share // honest members', by round
 	opened []*curve.G1
 	acted  []bool
 }
@@ -42,6 +44,7 @@ func (a *attacker) study(epoch uint64, set dealing.Set) (*study, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.rs, s.early = rs, make([][]pvss.Share, rounds)
 	encrypted := make([][]curve.G1, rounds)
 	for i, m := range a.members {
 		column, err := a.Scheme().Encrypted(set, m)

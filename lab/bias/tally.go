@@ -94,6 +94,7 @@ type cost struct {
 	Nodes     int     `json:"honest_nodes"`
 	Honest    float64 `json:"honest_cpu_s"`
 	Coalition float64 `json:"coalition_cpu_s"` // and the tally
+	Unmasked  float64 `json:"unmasked_rounds"` // that one member opened with early shares
 }
 
 func cpuTime(pid int) float64 {
@@ -129,7 +130,8 @@ func (r *run) supervise(ctx context.Context) error {
 			}
 		}
 		now, line := r.measure(ctx)
-		if spent := (cost{now.Rounds - first.Rounds, now.Nodes, now.Honest - first.Honest, now.Coalition - first.Coalition}); first.Rounds == 0 {
+		spent := cost{now.Rounds - first.Rounds, now.Nodes, now.Honest - first.Honest, now.Coalition - first.Coalition, now.Unmasked - first.Unmasked}
+		if first.Rounds == 0 {
 			first = now
 		} else if spent.Rounds > 0 && now.Rounds <= float64(r.plan.Rounds) {
 			if spent.Nodes > 0 {
@@ -163,9 +165,9 @@ func (r *run) measure(ctx context.Context) (c cost, line string) {
 	if err != nil {
 		return c, fmt.Sprintf("%s does not answer yet", witness.Name)
 	}
-	c.Rounds = m["tallyglass_round"]
-	line = fmt.Sprintf("round %.0f of %d (%d is due), sealed through %.0f, height %.0f",
-		c.Rounds, r.plan.Rounds, r.net.Chain.RoundAt(time.Now()), m["tallyglass_sealed_round"], m["tallyglass_certified_height"])
+	c.Rounds, c.Unmasked = m["tallyglass_round"], m["tallyglass_rounds_unmasked_total"]
+	line = fmt.Sprintf("round %.0f of %d (%d is due), %.0f by early shares, sealed through %.0f, height %.0f",
+		c.Rounds, r.plan.Rounds, r.net.Chain.RoundAt(time.Now()), c.Unmasked, m["tallyglass_sealed_round"], m["tallyglass_certified_height"])
 	if info, err := os.Stat(filepath.Join(r.Out, valuesFile)); err == nil {
 		line += fmt.Sprintf(", %d tallied", info.Size()/valueSize)
 	}
