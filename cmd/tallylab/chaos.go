@@ -76,6 +76,7 @@ Without arguments, list the scenarios. A failed run's logs and history are kept,
 	f.BoolVar(&c.FewReaders, "few-readers", false, "give only f + 1 members readers, so that the rest are quiet")
 	f.BoolVar(&c.TapAll, "tap-all", false, "build every member in the lab, to record all that each sends")
 	f.StringSliceVar(&c.Hosts, "hosts", nil, "spread the members over these machines, of which this is the first (replace-all and siege only)")
+	f.StringVar(&c.Release, "release", "", "the `program` of the last release, from which from-release upgrades")
 	f.BoolVar(&c.asJSON, "json", false, "print each result as JSON")
 	return cmd
 }

@@ -67,6 +67,7 @@ type Config struct {
 	Network harness.Network
 	Seed    uint64
 	Lab     string // the tallylab program, for members built by the lab
+	Release string // an earlier tallyglass program, for the scenario from-release
 	// TapAll builds every member in the lab, so that all they send is on record.
 	// Otherwise most are the product, and on record is what witnesses got from them.
 	TapAll bool
@@ -87,26 +88,27 @@ type Run struct {
 	// Victims are F members, drawn by the seed. Setup may choose others.
 	Victims Members
 
-	config     Config
-	ctx        context.Context
-	history    *history.History
-	result     Result
-	states     []state // by member
-	conditions *harness.Conditions
-	volume     *volume.Volume
-	mounted    Members
-	loaded     *load.Result
-	loadErr    error
-	calm       time.Time       // since when the schedule is owed; zero if it is not
-	picked     uint64          // how many records have been picked for damage
-	turns      map[uint64]int  // by height, the turn that decided it, where a script has looked
-	mustClear  bool            // the run is void unless a backlog is held to check.MinClearing
-	reading    context.Context // ends with the script
-	readers    sync.WaitGroup
-	feeding    Members  // newcomers that the mirrors follow too
-	changes    *changes // nil unless the scenario is Changing
-	gates      *gates   // nil unless they are the first mirror's upstreams
-	plans      plans
+	config      Config
+	ctx         context.Context
+	history     *history.History
+	result      Result
+	states      []state // by member
+	conditions  *harness.Conditions
+	volume      *volume.Volume
+	mounted     Members
+	loaded      *load.Result
+	loadErr     error
+	calm        time.Time       // since when the schedule is owed; zero if it is not
+	picked      uint64          // how many records have been picked for damage
+	turns       map[uint64]int  // by height, the turn that decided it, where a script has looked
+	mustClear   bool            // the run is void unless a backlog is held to check.MinClearing
+	reading     context.Context // ends with the script
+	readers     sync.WaitGroup
+	feeding     Members  // newcomers that the mirrors follow too
+	changes     *changes // nil unless the scenario is Changing
+	gates       *gates   // nil unless they are the first mirror's upstreams
+	plans       plans
+	unwitnessed bool // every member is the product, so nothing that they send is on record
 }
 
 // state is what the script has done to a member.

@@ -130,7 +130,7 @@ func (r *Run) enlist() {
 	var witnesses Members
 	if r.config.TapAll || !r.config.Network.Plain() {
 		r.Build(r.everybody())
-	} else if r.changes == nil && len(r.where(func(s state) bool { return !s.lab })) > 0 {
+	} else if r.changes == nil && !r.unwitnessed && len(r.where(func(s state) bool { return !s.lab })) > 0 {
 		witnesses = r.Pick(1+r.F/20, r.Honest().Without(r.Victims))
 		r.Build(witnesses)
 	}

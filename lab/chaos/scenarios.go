@@ -10,7 +10,7 @@ import (
 // Scenarios returns every scenario, in the order in which they are played. The long ones, about draws and
 // handovers, come early, so that a run of them all does not end by waiting for a few.
 func Scenarios() []Scenario {
-	return slices.Concat(drawScenarios, crashScenarios, networkScenarios, handoverScenarios, []Scenario{siege, upgrade}, diskScenarios, damageScenarios,
+	return slices.Concat(drawScenarios, crashScenarios, networkScenarios, handoverScenarios, []Scenario{siege, upgrade, fromRelease}, diskScenarios, damageScenarios,
 		recordScenarios, restoreScenarios, forkScenarios, clockScenarios, byzantineScenarios, maskScenarios, postmarkScenarios, linkScenarios, quietScenarios, upstreamScenarios, []Scenario{mixture})
 }
 
