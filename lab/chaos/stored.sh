@@ -25,7 +25,7 @@ commit() { # NAME LIST FLAGS...
 
 run() { "$1" draw run "${from[@]}" "$(<"$2.list")" --out "$3" "$2.plan.json"; } # PROGRAM NAME RECEIPT
 
-verify() { "$1" draw verify --chain "$CHAIN" --draw "$(<"$2.id")" "$(<"$2.list")" "$2.receipt.json"; } # PROGRAM NAME
+verify() { "$1" draw verify --chain "$CHAIN" --draw "$(<"$2.id")" "$(<"$2.list")" "$3"; } # PROGRAM NAME RECEIPT
 
 raffle() { commit raffle --entrants=names.txt --winners 2 --alternates 1 && run "$OLD" raffle raffle.receipt.json; }
 lotto() { commit lotto --bets=bets.txt --drum '3 of 9' && run "$OLD" lotto lotto.receipt.json; }
@@ -79,7 +79,7 @@ finish() {
 	close_office
 	"$NEW" ticket check "${from[@]}" office
 	run "$NEW" later later.receipt.json
-	verify "$NEW" later
+	verify "$NEW" later later.receipt.json
 }
 
 finish_batch() {
@@ -92,9 +92,11 @@ reopen() {
 	local name again
 	again=$(mktemp -d -p .)
 	for name in raffle lotto sample; do
-		verify "$1" $name
+		verify "$1" $name $name.receipt.json
 		run "$1" $name "$again/$name.json"
-		cmp "$again/$name.json" $name.receipt.json
+		verify "$1" $name "$again/$name.json"
+		# Servers may hold different certificates for a stamp, as docs/REGISTRY.md says. All else must be the same bytes.
+		cmp <(grep -v '^  "stamp": ' "$again/$name.json") <(grep -v '^  "stamp": ' $name.receipt.json)
 	done
 	series "$1" | cmp - game.json
 	"$1" ticket find "${from[@]}" --receipt sold.receipt.json "$(jq -r .ticket sold.json)"
