@@ -35,6 +35,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [One hearing for all who verify](one-hearing.md): how servers keep retired keys from fooling them
 - [Attacking pieces, sorters, switches and addresses](attacking-pieces-and-sorters.md): two halts, thieves who added up, and the odds of the lookahead
 - [Upgrades without a halt](upgrades.md): why a switch of protocol waits for everybody, and lives in the decided value
+- [Upgrading from the last release, under load](upgrading-under-load.md): two real programs, and all that the older one stored
 - [Members learn each other's addresses](learning-addresses.md), without weakening the hearings
 - [Eight commands for a member](eight-commands.md): setting up, backups, and waiting for the clock
 - [How an operator changes keys and members](operator-commands.md) (version 2)
@@ -185,6 +186,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Attacking the accounts and the fetcher](attacking-the-accounts.md) (version 3)
 - [One account for each seat, and one for strangers](accounts.md) (version 3)
 - [One valid dealing could have halted the beacon](cancelling-dealer.md)
+- [The bias experiment, with early shares](bias-with-early-shares.md): the attacker on the head start, and a control that is won by foretelling
 - [How to show that a bit cannot be forced](bias-experiment.md) (both versions)
 - [The bias experiment's controls: the same attacker against weakened beacons](bias-controls.md) (version 2)
 - [What losing blocks tell the colluders](losing-blocks.md) (version 2)

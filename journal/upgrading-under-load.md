@@ -1,0 +1,28 @@
+# Upgrading from the last release, under load
+
+**Decision.** `lab/scripts/upgrade.sh` plays [a fault scenario](../lab/README.md#upgrading-from-the-last-release) with two real programs, `e9cccf82` and this tree's.
+
+| what there was | why it was not enough |
+| --- | --- |
+| the scenario `upgrade` | Its old release is today's code with a flag. |
+| the promise check's step `upgrade` | It runs at 12 members only, and goes back to the release on a chain that today's code began. |
+| the archives in `testdata/released` | They have no load, and no mixed committee. |
+
+A scenario already has readers, waiters, organisers and a judge for gaps and wrong answers. So only the users' commands are new. They are a shell script, since they are what a user types.
+Each data folder is copied between the stop and the start, and audited later. Otherwise peers would mend whatever the new program could not read, and nobody would know.
+
+## The runs
+All were at `68920fde`'s product, on four cores that other work shared. No answer was wrong in any.
+
+| run | members | outcome |
+| --- | --- | --- |
+| 1 | 7 | The script exported before a tile was whole. It now waits for that round. |
+| 2 | 7 | Everything opened, and the head start and postmarks began. **It failed** on the release's first minute, before any upgrade: round 1 was 3.9 s late, and nine plans were confirmed late. The load average was over 50 around then. |
+| 3 | 7 | **It failed** twice. The release halted for 22 s, before any upgrade, while run 4 filled the same cores. And a receipt that was made again had other bytes. |
+| 4 | 31 | **It failed** to agree on a first block in 50 s, beside run 3. The cores were full throughout. |
+
+The receipts differed only in a certificate of the stamp, which [the registry](../docs/REGISTRY.md) allows. So that check was wrong. It now verifies both receipts, and compares all their other bytes.
+No limit was changed for the other failures. Give the run cores of its own.
+
+## What it does not show
+The genesis and the first keys are written by this tree. No committee changes, no link is shaped, and not all members restart at once. Offices in Node are not played, and nor is going back.
