@@ -842,6 +842,7 @@ These pages are kept as they were written. Each names the commits that it measur
 - [100,000 rounds against colluders](results/bias.md), and [the plan for 39 of 120](bias-side-by-side.md)
 - [What the promise check and the outside checker found](results/promises.md)
 - [Fault scenarios at 120 members](results/scenarios.md)
+- [Beside `e9cccf82`, under one load](results/beside-e9cccf82.md)
 - [Beside the release, the baseline, Nchan and nginx](results/side-by-side.md), and [the figures before that](results/before-side-by-side.md)
 - [Changes of members and keys](results/handovers.md)
 - [Registering draws under faults and floods](results/draws.md)

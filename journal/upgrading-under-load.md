@@ -20,6 +20,10 @@ All were at `68920fde`'s product, on four cores that other work shared. No answe
 | 2 | 7 | Everything opened, and the head start and postmarks began. **It failed** on the release's first minute, before any upgrade: round 1 was 3.9 s late, and nine plans were confirmed late. The load average was over 50 around then. |
 | 3 | 7 | **It failed** twice. The release halted for 22 s, before any upgrade, while run 4 filled the same cores. And a receipt that was made again had other bytes. |
 | 4 | 31 | **It failed** to agree on a first block in 50 s, beside run 3. The cores were full throughout. |
+| 5 | 7 | **It passed,** at `1f499336`, in 11 minutes and 0.7 cores. The cores were full 13% of the time. |
+
+In run 5 the longest gap was 2.04 s, and the worst lag 0.06 s at a member and 0.13 s at a mirror. It had 326 rounds, 150 draws and 686,000 reads.
+Early shares were opening rounds 3.3 s after the last member had voted again, and 64 postmarks took 121 ms at most.
 
 The receipts differed only in a certificate of the stamp, which [the registry](../docs/REGISTRY.md) allows. So that check was wrong. It now verifies both receipts, and compares all their other bytes.
 No limit was changed for the other failures. Give the run cores of its own.
