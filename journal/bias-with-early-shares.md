@@ -31,3 +31,6 @@ Each ran once, near `82041596`, on four cores that other work kept full. None is
 
 The first lost a third of its rounds' head starts while a forged block held agreement up. So the control now has larger blocks, and meets no such height.
 A first attempt at all four controls was stopped: with a load average over 100, the referee of `drop` had not finished its sums after five minutes.
+
+On quieter cores, `tallylab bias controls --rounds 630 --period 150ms` then passed at `28fa2011`, in 6 minutes 23 s. The bit came to 0.86 in `drop`, 0.77 in `threshold` and 0.88 in `cancel`.
+`masks` took 26 s of that, and all its 63 values were foreseen before they were due. Nothing has been tried above 25 members.

@@ -24,6 +24,7 @@ All were at `68920fde`'s product, on four cores that other work shared. No answe
 
 In run 5 the longest gap was 2.04 s, and the worst lag 0.06 s at a member and 0.13 s at a mirror. It had 326 rounds, 150 draws and 686,000 reads.
 Early shares were opening rounds 3.3 s after the last member had voted again, and 64 postmarks took 121 ms at most.
+The product of `cef68ca0` then took over that run's folders, and passed the users' check too.
 
 The receipts differed only in a certificate of the stamp, which [the registry](../docs/REGISTRY.md) allows. So that check was wrong. It now verifies both receipts, and compares all their other bytes.
 No limit was changed for the other failures. Give the run cores of its own.
