@@ -37,6 +37,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [One hearing for all who verify](one-hearing.md): how servers keep retired keys from fooling them
 - [Attacking pieces, sorters, switches and addresses](attacking-pieces-and-sorters.md): two halts, thieves who added up, and the odds of the lookahead
 - [Upgrades without a halt](upgrades.md): why a switch of protocol waits for everybody, and lives in the decided value
+- [Upgrading from the last release, under load](upgrading-under-load.md): two real programs, and all that the older one stored
 - [Members learn each other's addresses](learning-addresses.md), without weakening the hearings
 - [Eight commands for a member](eight-commands.md): setting up, backups, and waiting for the clock
 - [How an operator changes keys and members](operator-commands.md) (version 2)
@@ -190,6 +191,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Attacking the accounts and the fetcher](attacking-the-accounts.md) (version 3)
 - [One account for each seat, and one for strangers](accounts.md) (version 3)
 - [One valid dealing could have halted the beacon](cancelling-dealer.md)
+- [The bias experiment, with early shares](bias-with-early-shares.md): the attacker on the head start, and a control that is won by foretelling
 - [How to show that a bit cannot be forced](bias-experiment.md) (both versions)
 - [The bias experiment's controls: the same attacker against weakened beacons](bias-controls.md) (version 2)
 - [What losing blocks tell the colluders](losing-blocks.md) (version 2)
@@ -850,6 +852,7 @@ These pages are kept as they were written. Each names the commits that it measur
 - [100,000 rounds against colluders](results/bias.md), and [the plan for 39 of 120](bias-side-by-side.md)
 - [What the promise check and the outside checker found](results/promises.md)
 - [Fault scenarios at 120 members](results/scenarios.md)
+- [Beside `e9cccf82`, under one load](results/beside-e9cccf82.md)
 - [Beside the release, the baseline, Nchan and nginx](results/side-by-side.md), and [the figures before that](results/before-side-by-side.md)
 - [Every figure before the whole target was run](results/before-the-whole-target.md)
 - [Changes of members and keys](results/handovers.md)
