@@ -840,6 +840,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UG2](bugs/UG2-upgrade-with-a-mirror-that-saw-no-decision.md) | An upgrade of all at once halts if a mirror is newer than the overdue block | open | a test |
 | [WP1](bugs/WP1-early-denial-outlives-its-time.md) | Beside a hung mirror, a read begun just before its round was due ended in "not yet" | fixed in part | a tester |
 | [WP2](bugs/WP2-immutable-seal-changes.md) | An immutable seal changes its evidence after an empty disk | open | a tester |
+| [PM1](bugs/PM1-slow-signer-signs-too-late.md) | A signer that cannot keep up signs every unlisted slip too late | open | a load test |
+| [PM2](bugs/PM2-buyer-asks-only-once.md) | A buyer refuses an open postmarked ticket while its mirrors restart | open | a load test |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.

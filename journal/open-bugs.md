@@ -43,6 +43,7 @@ This table has all of them, worst first, with the promises that each breaks. [Th
 | [KB19](bugs/KB19-chain-for-draws-is-late.md) | On a chain for draws, 39 faulty members make rounds up to 19 s late. | |
 | [PU14](bugs/PU14-handover-over-the-gas-cap.md) | Among 600 members, a large handover does not fit in a transaction, so the contract cannot follow it. | P99 |
 | [KB13](bugs/KB13-draws-wait-for-a-majority.md) | A draw or a game's result waits, and a postmarked ticket is refused, while half of your mirrors are dead, unless you have pinned a good one. | P55, P56 |
+| [PM2](bugs/PM2-buyer-asks-only-once.md) | While all your mirrors restart, a check of a postmarked ticket fails at once. You may repeat it until the ticket closes. | |
 | [KB25](bugs/KB25-reads-wait-out-a-hearing.md) | With half of your mirrors dead and none pinned, each read takes 2.5 s, or up to 16 s for a round of an earlier committee. A relay's first read of the distant past may need several tries. | P36, P37 |
 | [UC5](bugs/UC5-wait-is-late-beside-a-hung-mirror.md) | Beside one hung mirror, a client that waits only now and then gets its round 0.8 s late, or 2.5 s if it lists two. | P31, P43 |
 | [WB1](bugs/WB1-hung-mirror-holds-a-transcript.md) | In Go, a read of a transcript that no other mirror gives waits 70 s for a hung one. | |
@@ -56,6 +57,7 @@ This table has all of them, worst first, with the promises that each breaks. [Th
 | [YS3](bugs/YS3-nginx-waits-for-a-paused-mirror.md) | With several mirrors behind the shipped `nginx.conf`, one that hangs or has missed a handover fails an occasional read. A hung one can make a `watch` that lists only that address about 20 s late. | P30, P35 |
 | [LS1](bugs/LS1-neighbour-who-leaves.md) | A mirror's UDP delivery stalls if many clients on its own subnet vanish. | |
 | [KB23](bugs/KB23-flood-fills-every-block.md) | A flood of claims can crowd out an organiser whom no operator has listed. | P56 |
+| [PM1](bugs/PM1-slow-signer-signs-too-late.md) | If members are too busy to sign all the slips of unlisted offices, up to 240 a second, almost none gets a postmark in time. Listed offices still go first. | |
 | [KB24](bugs/KB24-stranger-spends-the-rate.md) | Strangers can spend a member's whole `max-rate`, or from several networks fill a mirror or block a relay's past. | P22, P50 |
 | [RE3](bugs/RE3-flood-hides-old-draws.md) | Looking up an old draw can fail while your own network, or thousands of others, flood the mirror. | P55 |
 | [H9](bugs/H9-burst-outruns-one-thread.md) | In TypeScript, reading 1,000 scattered rounds at once takes about 10 s. In a browser, a burst of look-ups of draws holds up reads too. | P44 |

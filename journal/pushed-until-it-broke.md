@@ -12,7 +12,7 @@ On machines of its own, the brief's load lost nothing in a crash of all mirrors,
 | TLS reads a second, beside 40,000 clients | 900,000, with a p99 of 455 ms | not reached | a busy mirror's tunnel was at 0.95 of a core | the mirrors took 24 of 145 cores |
 | plain reads a second, on 16 cores | none of the three | **750,000:** 2% were lost, all at one core | the mirrors' cores | about 1.1 million |
 | tickets a second, from 120 offices | 40,000, with a p99 of 9.19 s | not reached | | 9 s; members work for each slip, and not for each ticket |
-| unlisted offices | 120 | **1,200: 99% of the tickets failed** | the quota, or the members' cores | 240 slips a second, of which 9 were served |
+| unlisted offices | 120 | **1,200: 99% of the tickets failed** | the quota, or the members' cores | 240 slips a second, of which under 9 were served |
 | members, a third attacking | 300 | not tried; [1,000 failed](three-hundred-members.md) earlier | | |
 
 The product was that of 68920fde, and the laboratory that of 74d5188f. These are all the runs that were made, each once unless it says so. Times are in ms.
@@ -101,7 +101,7 @@ The three runs had ten machines for 120 members, so a third of a core for each. 
 
 **We pushed the wrong thing first.** A slip holds all that an office sells in a round, so eight times the tickets cost members nothing. Only the machine of the largest office, which alone had 7,500 orders a second, had results later than 10 s.
 
-**Too many unlisted offices get almost nothing.** They sent 790 slips a second, where [the quota](../docs/SECURITY.md) is 240. But only 9 a second had a postmark in time, so this is a collapse, and not a share of the quota.
+**Too many unlisted offices get almost nothing.** They sent up to 600 slips a second, where [the quota](../docs/SECURITY.md) is 240. But only 340 of 31,732 had a postmark in time, so this is [a collapse](bugs/PM1-slow-signer-signs-too-late.md), and not a share of the quota.
 Members' cores were 98% full from 250 ms after each due time, when that work may begin. Offices and mirrors then [ask second sponsors](postmarks.md#what-is-left), which adds work.
 We had no time to tell whether members with a core each would serve their 240, nor to try listed offices among these. Rounds were not harmed, and offices refused with a clear error.
 

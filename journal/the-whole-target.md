@@ -6,7 +6,7 @@ Is every answer right, is anything lost, and where does the time go? One machine
 **No answer was wrong, and no read or delivery was lost,** with 39 colluding and with 39 dead, of 136 million reads and 8.8 million deliveries. Tickets kept their p99, at 9.1 s.
 After all mirrors crashed, every waiter was on time 3.4 and 3.5 s after their start, where 4 are required. **But there are two misses.**
 
-- **48 of 452,592 tickets failed.** They were at three machines, and the first at each was of the crash. [The cause](#the-tickets-that-failed) is a buyer that gives up after 2 s.
+- **48 of 452,592 tickets failed.** They were at three machines, and the first at each was of the crash. [The cause](#the-tickets-that-failed) is a buyer that asks only once.
 - **Lag missed 95 ms at p50 and 130 at p99,** with 101 to 102 and 174 to 193 while all mirrors were up. The limit is about 100. Real clients beside the mirrors had a median of 88 to 92, so the rest is on the way to the crowd's machines, and in them.
 
 The product was that of 68920fde, and the laboratory that of 74d5188f. Times are in ms, and are measured unless they are called calculated.
@@ -105,7 +105,7 @@ Each leg has its mean over the quickest 90% of the ways to a mirror's readers, a
 All 40 mirrors took 12 to 13 cores together, and none over 205 MiB. A member took 171 to 209 ms of CPU a round, two thirds of it for postmarks.
 
 ## The tickets that failed
-A buyer checks a postmark against a current round that most mirrors confirm, and waits 2 s for that. A mirror that has just started answers 503 until it has caught up. So a buyer who asks just then gets `ErrUnavailable`, and can ask again.
+A buyer checks a postmark against a current round that most mirrors confirm, and [asks only once](bugs/PM2-buyer-asks-only-once.md). A mirror that has just started answers 503 until it has caught up. So a buyer who asks just then gets `ErrUnavailable`, and can ask again.
 The load's buyers do not, and such a ticket counts as failed. No wrong result was given. We did not change the wait, since a ticket closes within seconds. Only 13 of 27,188 slips missed their round.
 
 ## Failures and wrong guesses
