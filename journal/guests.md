@@ -116,4 +116,4 @@ The first row ran again at the end, with only the stores emptied, and ended the 
 [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) is a known issue again. `setup` refuses only relays that are up, and never sees a list that is already in use.
 
 ## What is left
-The promise check still runs most steps with `risk-old-disks`. `experiments/guarded/promises.patch` gives it the guard, and compiles, but has never been played, since that takes ten cores. Nothing was run at 120 members.
+Nothing was run at 120 members then. The promise check has since been given the guard, and [its results](results/promises.md#the-promise-check) cover both sizes.

@@ -25,7 +25,13 @@ func (d *driver) shareCores() {
 		}
 	}
 	n := len(all)
-	if n < 10 {
+	d.Cores = map[string]string{}
+	if n < 10 && os.Getenv("STEPS") != "" { // which is for debugging a step, and times nothing
+		for _, pool := range []string{"members", "mirrors", "crowd", "timed", "rig"} {
+			d.Cores[pool] = strings.Join(all, ",")
+		}
+		return
+	} else if n < 10 {
 		check(fmt.Errorf("%d cores are too few to time anything", n))
 	}
 	members, timed := max(2, n/5), 2+n/12
@@ -33,7 +39,6 @@ func (d *driver) shareCores() {
 		members = n / 2
 	}
 	rest := n - members - timed - 1
-	d.Cores = map[string]string{}
 	for _, pool := range []struct {
 		name  string
 		count int
@@ -65,7 +70,7 @@ func (d *driver) onCores(ctx context.Context, pool string, argv ...string) *exec
 // A pool that is lent more counts as full only while those are full too.
 func (d *driver) meter() {
 	last := map[string][2]int{}
-	busy := func(stat, cores string) uint64 {
+	busy := func(stat, pool, cores string) uint64 {
 		var idle, total int
 		for core := range strings.SplitSeq(cores, ",") {
 			_, rest, _ := strings.Cut(stat, "\ncpu"+core+" ")
@@ -77,16 +82,16 @@ func (d *driver) meter() {
 				}
 			}
 		}
-		before := last[cores]
-		last[cores] = [2]int{idle, total}
+		before := last[pool+cores]
+		last[pool+cores] = [2]int{idle, total}
 		return uint64(100 - 100*(idle-before[0])/max(1, total-before[1]))
 	}
 	for range time.Tick(250 * time.Millisecond) {
 		stat := string(must(os.ReadFile("/proc/stat")))
 		for pool, cores := range d.Cores {
-			percent := busy(stat, cores)
+			percent := busy(stat, pool, cores)
 			if lent := d.Lent[pool]; lent != "" {
-				percent = min(percent, busy(stat, lent))
+				percent = min(percent, busy(stat, pool, lent))
 			}
 			emit(event{kind: "cpu", code: pool, num: percent})
 		}

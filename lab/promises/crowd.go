@@ -131,6 +131,8 @@ func crowd(dir string, process int, class string) {
 		count, rate = 12, 2
 	case "leased":
 		count, rate, past = leaseHolders, 24, 10
+	case "named":
+		count, rate, past, p.URLs = 24, 24, 10, namedURLs()
 	case "relayed":
 		count, rate, past, p.URLs = 24, 24, 10, relayURLs
 	}
@@ -156,6 +158,8 @@ func crowd(dir string, process int, class string) {
 		users[i] = &user{Client: must(client.New(chain, urls, options...)), id: process*perWorker + i}
 		if class == "far" {
 			users[i].trip, list = farTrip, fmt.Sprint(farTrip, " ms away")
+		} else if class == "named" {
+			list = byName
 		}
 		time.AfterFunc(time.Duration(random.Int64N(int64(2*time.Second))), func() { users[i].follow(class, list, i%3 == 0) })
 	}

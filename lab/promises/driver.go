@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 type driver struct {
 	plan
 	market
+	studios
 	dir          string
 	chain        *beacon.Chain
 	servers      []*process // members, then mirrors
@@ -32,7 +34,6 @@ type driver struct {
 	retired      *process // a mirror that follows nobody
 	wakeReaders  func()
 	replaying    atomic.Bool // the lying upstream passes on its answers
-	followed     []int       // each mirror's own member
 	copied       []int       // the servers of which there is an old copy
 	random       *rand.Rand  // seeded afresh for each step
 	authority    *x509.Certificate
@@ -75,6 +76,11 @@ func (d *driver) renewing() int { return (d.f() + 3) / 4 }
 
 // pick chooses members by the step's seed.
 func (d *driver) pick(count int) []int { return d.random.Perm(d.Members - d.renewing())[:count] }
+
+// unpinned is pick among the members that are no mirror's own.
+func (d *driver) unpinned(count int) []int {
+	return slices.DeleteFunc(d.pick(d.Members-d.renewing()), func(i int) bool { return slices.Contains(d.Followed, i) })[:count]
+}
 
 // heightStart returns when members may begin to agree on a block.
 func (d *driver) heightStart(height uint64) time.Time {
@@ -120,7 +126,15 @@ type status struct {
 	State     string
 	Margin    int
 	Agreement struct{ Height uint64 }
-	Members   []struct{ Name, State string }
+	Members   []memberStatus
+}
+
+type memberStatus struct {
+	Name, State string
+	Says        struct {
+		Votes    bool
+		SlowSync int `json:"slow_sync_ms"`
+	}
 }
 
 func (d *driver) status(member int) (s status) {

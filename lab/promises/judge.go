@@ -75,6 +75,9 @@ func judgeAll(p plan, chain *beacon.Chain, events []event) *judge {
 	j.leases()
 	j.tiles()
 	j.tickets()
+	j.postmarks()
+	j.votes()
+	j.parked()
 	j.strongerServers()
 	j.denials()
 	return j

@@ -15,8 +15,10 @@ import (
 const (
 	roundLimit = 5000
 	readLimit  = 5000
-	oneBad     = 250 + 100 // the promise, and an allowance for the broadcast itself
-	setUpTrips = 6         // round trips that a client on a slow link is allowed on top of every limit
+	leaveLimit = 60_000     // until a member that may vote does
+	saleLimit  = 3000 + 100 // the promise, and an allowance for the call
+	oneBad     = 250 + 100  // the promise, and an allowance for the broadcast itself
+	setUpTrips = 6          // round trips that a client on a slow link is allowed on top of every limit
 	never      = int64(1) << 62
 )
 
@@ -83,6 +85,8 @@ func (j *judge) timely(promise int, excess int64, e event, from int64, problem s
 		if strings.HasSuffix(user.code, "-first") {
 			own = "crowd"
 		}
+	} else if e.kind == "order" { // offices run there
+		own = "crowd"
 	}
 	enough, since := (excess+1)/2, from-min(5000, 4*(e.got-from))
 	members, mirrors := j.saturation("members", from, e.got), j.saturation("mirrors", from, e.got)
@@ -128,6 +132,9 @@ func (j *judge) fail(promise int, t, took int64, saturated bool, example func() 
 	}
 }
 
+// userless are the beginnings of the kinds of event that speak of no user or server.
+var userless = []string{"tile", "ticket", "total", "order", "parked", "voters", "all-vote", "slow-"}
+
 func (j *judge) describe(e event) string {
 	who := strings.TrimSpace(fmt.Sprintf("%s user %d %s", j.joined[e.who].code, e.who, j.joined[e.who].note))
 	if e.kind == "seen" {
@@ -136,7 +143,7 @@ func (j *judge) describe(e event) string {
 		who = j.Names[e.who]
 	} else if strings.HasPrefix(e.kind, "relay-") {
 		who = fmt.Sprint("relay-", e.who)
-	} else if strings.HasPrefix(e.kind, "tile") || strings.HasPrefix(e.kind, "ticket") || e.kind == "total" {
+	} else if slices.ContainsFunc(userless, func(kind string) bool { return strings.HasPrefix(e.kind, kind) }) {
 		return fmt.Sprintf("%s %d -> %s, %.400s", e.kind, e.num, e.code, e.note)
 	} else if e.kind == "beacon" {
 		return fmt.Sprint("round ", e.num, " of the beacon")

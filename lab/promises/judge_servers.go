@@ -164,7 +164,7 @@ func (j *judge) beacon() {
 			continue
 		}
 		j.within(20, roundLimit, e, before, "it came")
-		if promise, ok := map[string]int{"upgrade": 92, "members-move": 96}[j.step(e.got)]; ok {
+		if promise, ok := map[string]int{"upgrade": 92, "upgrade-again": 92, "members-move": 96}[j.step(e.got)]; ok {
 			j.within(promise, roundLimit, e, before, "it came")
 		}
 		j.noteTime(e.got, beaconGap, e.got-before)

@@ -14,11 +14,28 @@ import (
 // own, under the row's number plus strong, which the report writes as in P55+.
 const strong = 1000
 
+// These are kept in the same way. They have a row with a letter, or only another document's word.
+const (
+	guardPromise    = strong + 1
+	leavePromise    = strong + 16
+	slowDiskPromise = strong + 25
+	namingPromise   = strong + 67
+	postmarkPromise = strong + 83
+	orderPromise    = strong + 84
+	promptPromise   = strong + 85
+	parkedPromise   = strong + 87
+)
+
+var lettered = map[int]string{postmarkPromise: "P85a", orderPromise: "P85b", promptPromise: "P85d"}
+
 // stronger has a few words for each. lab/README.md has their sources.
 var stronger = map[int]string{
+	1:  "no vote beside a dead guest",
 	13: "nor a tile, total or draw",
 	14: "on those too",
+	16: "votes again within a minute",
 	23: "halts with over f dead",
+	25: "agreement on slow disks",
 	26: "the past, restarted in a halt",
 	30: "Go: a fresh value every 2 s",
 	31: "Go: any bad mirrors cost 250 ms",
@@ -29,11 +46,18 @@ var stronger = map[int]string{
 	47: "/healthz is 200 when on time",
 	48: "a heartbeat after 2.5 s",
 	55: "look-ups need one good mirror",
+	67: "status names slow disks",
+	83: "one result a postmark",
+	84: "one ticket an order",
+	85: "a postmarked ticket in 3 s",
+	87: "parked streams",
 }
 
 // label names a promise as the report does.
 func label(promise int) string {
-	if promise > strong {
+	if name, ok := lettered[promise]; ok {
+		return name
+	} else if promise > strong {
 		return fmt.Sprintf("P%d+", promise-strong)
 	}
 	return fmt.Sprint("P", promise)
@@ -155,6 +179,42 @@ func (j *judge) denials() {
 			for _, f := range []fact{{e.who, subject, count}, {anybody, subject, count}} {
 				given[f] = cmp.Or(given[f], e.got)
 			}
+		}
+	}
+}
+
+// votes judges when members vote, and agreement on slow disks.
+func (j *judge) votes() {
+	for _, e := range j.events {
+		switch e.kind {
+		case "voters":
+			j.expect(guardPromise, e.num == 0, e, "they voted after a restart of all, while a guest was dead")
+		case "all-vote":
+			j.within(leavePromise, leaveLimit, e, e.sent, "the wait for them ended")
+		case "slow-block":
+			j.within(slowDiskPromise, j.chain.Lookahead().Milliseconds(), e, e.sent, "the wait for it ended")
+		case "slow-named":
+			j.expect(namingPromise, e.num == 0, e, "status is wrong about their disks")
+		}
+	}
+}
+
+// parked judges streams that a keeper holds while their mirror crashes. They last, give true copies in order or repeat
+// the newest, are never silent for long, and keep up with the mirror when it is well.
+func (j *judge) parked() {
+	for _, e := range j.events {
+		if e.kind != "parked" {
+			continue
+		}
+		j.expect(parkedPromise, e.code == "ok", e, "")
+		if e.code != "ok" {
+			continue
+		}
+		j.expect(parkedPromise, e.num == e.value || e.num == e.value+1, e, fmt.Sprint("it follows round ", e.value))
+		j.expect(5, e.got >= j.due(e.num), e, "it came before it was due")
+		j.within(parkedPromise, 3000, e, e.sent, "the stream was silent")
+		if !j.isBad(e.who, e.got-roundLimit, e.got) && j.onTime(e.got-roundLimit, e.got) {
+			j.expect(parkedPromise, e.got < j.due(e.num)+roundLimit, e, "its mirror is well, and it is behind")
 		}
 	}
 }

@@ -35,6 +35,8 @@ func (d *driver) layOut() {
 	d.certify(nil, 1)
 	d.layOutMembers()
 	d.layOutMirrors()
+	d.guard()
+	d.listStudios()
 	for _, p := range d.servers {
 		d.Names = append(d.Names, p.name)
 	}
@@ -104,7 +106,7 @@ func (d *driver) layOutMirrors() {
 			p.argv = append(p.argv, "--upstream", d.servers[(own+1+k)%d.Members].public)
 		}
 		p.argv = append(p.argv, "--upstream", "http://"+liarAddress)
-		d.servers, d.URLs, d.followed = append(d.servers, p), append(d.URLs, p.url), append(d.followed, own%d.Members)
+		d.servers, d.URLs, d.Followed = append(d.servers, p), append(d.URLs, p.url), append(d.Followed, own%d.Members)
 	}
 }
 
@@ -155,6 +157,7 @@ func (d *driver) certify(p *process, serial int64) {
 		d.authority, d.authorityKey = c, key
 	} else {
 		c.Subject = pkix.Name{CommonName: p.name}
+		c.DNSNames = []string{p.name + zone}
 		c.IPAddresses = append(p.aliases, net.ParseIP(p.ip))
 		path = d.path(p.name + ".pem")
 	}

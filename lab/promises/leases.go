@@ -30,11 +30,7 @@ func (d *driver) wireLeased() {
 func (d *driver) expectLeases(step string) {
 	held := 0
 	for _, p := range d.servers[d.Members:] {
-		_, _, metrics := fetchURL("http://" + p.ip + ":8081/metrics")
-		_, rest, _ := strings.Cut(string(metrics), "\ntallyglass_leases ")
-		count := 0
-		fmt.Sscan(rest, &count)
-		held += count
+		held += gauge(p.ip+":8081", "tallyglass_leases")
 	}
 	if held < leaseHolders*mirrors/2 {
 		missed(fmt.Sprintf("the mirrors held only %d leases as %s began", held, step), leasePromise)

@@ -44,6 +44,7 @@ type plan struct {
 	Chain      string            // its hash
 	Names      []string          // members, then mirrors
 	URLs       []string          // of the mirrors
+	Followed   []int             // each mirror's own member
 	LongList   []string          // the same, with three more for each mirror that can turn hostile
 	Cores      map[string]string // by pool, as taskset takes them
 	Lent       map[string]string // those of the members that a pool of users may use too

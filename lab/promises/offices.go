@@ -42,19 +42,24 @@ func (d *driver) openOffices() {
 	ctx, stop := context.WithCancel(context.Background())
 	d.checker, d.stopSales = ticket.NewChecker(must(client.New(d.chain, d.URLs))), stop
 	for k := range d.offices {
-		p := &process{name: fmt.Sprint("office-", k), pool: "crowd"}
-		p.data, d.offices[k] = d.path("work", p.name), p
-		check(os.Symlink("/proc/1/ns/net", d.path("ns", p.name)))
-		check(os.Mkdir(p.data, 0o700))
-		check(os.WriteFile(filepath.Join(p.data, "organiser.key"), draw.NewOrganiser().File(), 0o600))
-		d.openOffice(k, k == 1)
+		d.offices[k] = d.furnish(k, draw.NewOrganiser())
+		d.openOffice(d.offices[k], k, k == 1)
 		d.buyers.Go(func() { d.buy(ctx, k) })
 	}
 }
 
-func (d *driver) openOffice(k int, inNode bool) {
-	p := d.offices[k]
-	p.argv = d.reading(d.path("bin", "tallyglass"), "relay", "--http", fmt.Sprint("127.0.0.1:", 8094+k),
+// furnish makes an office's folder.
+func (d *driver) furnish(k int, organiser *draw.Organiser) *process {
+	p := &process{name: fmt.Sprint("office-", k), pool: "crowd"}
+	p.data = d.path("work", p.name)
+	check(os.Symlink("/proc/1/ns/net", d.path("ns", p.name)))
+	check(os.Mkdir(p.data, 0o700))
+	check(os.WriteFile(filepath.Join(p.data, "organiser.key"), organiser.File(), 0o600))
+	return p
+}
+
+func (d *driver) openOffice(p *process, k int, inNode bool) {
+	p.argv = d.reading(d.path("bin", "tallyglass"), "relay", "--http", fmt.Sprint("127.0.0.1:", 8100+k),
 		"--calls", officeCalls(k), "--office", p.data)
 	if inNode {
 		server := d.path("tree", "js", "test", "offices", "server.js")
@@ -63,8 +68,8 @@ func (d *driver) openOffice(k int, inNode bool) {
 	d.start(p, officePromise)
 }
 
-func (d *driver) killOffices() {
-	for _, p := range d.offices {
+func killOffices(offices [2]*process) {
+	for _, p := range offices {
 		p.expected.Store(true)
 		p.cmd.Process.Kill()
 		<-p.ended

@@ -63,6 +63,12 @@ import (
 //	tile-round, tile-file            a tile held round num, or an export held tile num
 //	ticket                           an office sold the ticket whose code is the note
 //	ticket-prove, ticket-result      it answered that call; if drawn, num is the round and bytes the closing time
+//	order, order-again               a studio gave the order in the note the ticket value, for round num, closing at bytes
+//	order-accepted, order-result     its buyer's checker accepted that ticket, or it or the studio gave the result value
+//	order-audit                      a studio's folder lacks, repeats or spoils num things
+//	voters, all-vote                 num members voted beside a dead guest, or the wait for some to vote ended
+//	slow-block, slow-named           on slow disks, the wait for block num ended, or status was wrong about num members
+//	parked                           a parked stream gave a copy of round num after that of round value, or broke
 type event struct {
 	kind         string
 	who          int    // a client, a server, a process or a promise, by kind
@@ -148,7 +154,8 @@ func missed(why string, promises ...int) {
 // span begins a stretch of time, and returns what ends it. The code says what holds meanwhile: a server is "bad",
 // exactly f members are down ("f-down"), more than f are faulty ("beyond"), no quorum is connected ("halt"), a relay
 // is not well ("relay-down"), over f members are dead ("outage"), a server has had time to start in that outage
-// ("restarted"), or all servers are asked for everything ("sweep", which has a promise for its server).
+// ("restarted"), the studios are starting ("studio-down"), or all servers are asked for everything ("sweep", which has
+// a promise for its server).
 func span(code string, server int, note string) func() {
 	from := now()
 	return sync.OnceFunc(func() { emit(event{kind: "span", code: code, who: server, sent: from, note: note}) })

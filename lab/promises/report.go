@@ -121,7 +121,7 @@ func (j *judge) word(promise int) string {
 		return "BROKEN"
 	case slices.Contains(elsewhere, promise), j.large() && slices.Contains(onlyInSmall, promise):
 		return "elsewhere"
-	case len(j.verdicts[promise%strong].missed) > 0 || v.checks == 0:
+	case len(j.verdicts[promise%strong].missed)+len(v.missed) > 0 || v.checks == 0:
 		return "NOT TESTED"
 	case v.unsure > 0:
 		return "UNSURE"

@@ -9,6 +9,7 @@
 # The exit status is 1 if a promise was broken, and otherwise 2 if any was not put to the test.
 #
 # For debugging, $STEPS names the only steps to play, with commas between them, and $KEEP keeps the servers' data.
+# With $STEPS it also runs on under 10 cores, where its times say nothing of the product.
 # $CLIENTS and $READS change the crowd, and $LIMIT the seconds after which the timetable is ended.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/../.." && pwd)
@@ -25,7 +26,7 @@ esac
 for tool in git go node npm ip nft unshare nsenter taskset timeout; do
 	command -v $tool >/dev/null || fail "$tool is missing (ip is in the package iproute2, and nft in nftables)"
 done
-[ "$(nproc)" -ge 10 ] || fail "$(nproc) cores are too few to time anything"
+[ "$(nproc)" -ge 10 ] || [ -n "${STEPS:-}" ] || fail "$(nproc) cores are too few to time anything"
 trap 'fail "could not prepare the run (line $LINENO)"' ERR
 commit=$(git -C "$root" rev-parse --short "${2:-HEAD}^{commit}")
 [ $# -gt 1 ] || git -C "$root" diff --quiet HEAD || echo "Changes to the product that are not committed are left out."
@@ -42,11 +43,14 @@ build() {
 }
 build tallyglass ./cmd/tallyglass
 build promises ./lab/promises
-# The step "upgrade" begins from the last release.
-mkdir "$out/released"
-git -C "$root" archive bd7d54a | tar -xC "$out/released"
-tree=released build released ./cmd/tallyglass
-rm -r "$out/released"
+for release in bd7d54a e9cccf82; do # from which the upgrades begin
+	mkdir "$out/released"
+	git -C "$root" archive $release | tar -xC "$out/released"
+	tree=released build $release ./cmd/tallyglass
+	rm -r "$out/released"
+done
+echo "{\"Replace\": {\"$out/tree/cmd/tallyglass/slow.go\": \"$root/lab/promises/testdata/slow.go\"}}" >"$out/slow.json"
+build slow -overlay "$out/slow.json" ./cmd/tallyglass
 overlay=$("$root/lab/load/crowd/traitor.sh" "$out/tree" "$out/traitor")
 build traitor -overlay "$overlay" ./cmd/tallyglass
 (cd "$out/tree/js" && timeout 300 npm ci --prefer-offline --no-audit --no-fund && timeout 300 npm run build) \
@@ -56,7 +60,7 @@ trap - ERR
 set +e
 [ "$(id -u)" = 0 ] || as_root=--map-root-user
 # With its own namespaces, the run reaches nothing outside, and all its processes end with it.
-timeout --foreground -s KILL "${LIMIT:-1410}" \
+timeout --foreground -s KILL "${LIMIT:-1890}" \
 	unshare ${as_root:+"$as_root"} --net --mount --pid --fork --kill-child --mount-proc \
 	"$out/bin/promises" play "$out" "$1" </dev/null 2>&1 | tee "$out/play.txt"
 played=${PIPESTATUS[0]}

@@ -38,6 +38,10 @@ func older(e *event) { e.round -= 5 }
 
 func later(ms int64) func(*event) { return func(e *event) { e.got += ms } }
 
+func sooner(ms int64) func(*event) { return func(e *event) { e.sent -= ms } }
+
+func oneMore(e *event) { e.num++ }
+
 // unplanted has judged the record as it is.
 var unplanted *judge
 
@@ -131,6 +135,34 @@ var plants = []plant{
 	{96, "6 s between rounds in a move", "", every, "members-move", later(4000)},
 	{92, "6 s between rounds in an upgrade", "", every, "upgrade", later(4000)},
 	{75, "rounds lost in an upgrade", "http-range", every, "upgrade", lose},
+	{92, "6 s between rounds in the later upgrade", "", every, "upgrade-again", later(4000)},
+	{30, "6 s lost with the name servers", "round", every, "name-servers-die", func(e *event) {
+		if user := unplanted.joined[e.who]; user.note == byName && e.round > user.num {
+			e.got += 6000
+		}
+	}},
+	{strong + 23, "a round that opens with no head start", "http-first", every, "halts-in-the-head-start", later(-3000)},
+	{guardPromise, "a vote beside a dead guest", "voters", "", "", oneMore},
+	{leavePromise, "a member that waits for its mirrors", "all-vote", "", "", sooner(leaveLimit + 1)},
+	{slowDiskPromise, "a block after its rounds are due", "slow-block", "", "", func(e *event) {
+		e.sent -= unplanted.chain.Lookahead().Milliseconds()
+	}},
+	{namingPromise, "a slow disk that status does not name", "slow-named", "", "", oneMore},
+	{parkedPromise, "a parked stream that breaks", "parked", "", "", failed},
+	{parkedPromise, "a parked stream that skips", "parked", "", "", func(e *event) { e.value -= 2 }},
+	{parkedPromise, "a parked stream that is silent", "parked", "", "", sooner(3001)},
+	{parkedPromise, "parked streams that stay behind", "parked", every, "", func(e *event) { e.num, e.value = 1, 1 }},
+	{5, "an early parked copy", "parked", "", "", func(e *event) { e.num += 100 }},
+	{postmarkPromise, "a postmark that closed after its round", "order", "", "calm", func(e *event) { e.bytes *= 2 }},
+	{postmarkPromise, "a drawn ticket that is accepted", "order-accepted", "", "calm", later(10_000)},
+	{postmarkPromise, "a postmark's second result", "order-result", "", postmarksStep, otherValue},
+	{postmarkPromise, "a postmark that does not verify", "order-result", "", "", failed},
+	{postmarkPromise, "postmarks with no result", "order-result", every, "", lose},
+	{orderPromise, "an order's second ticket", "order-again", "", postmarksStep, otherValue},
+	{orderPromise, "an order that is forgotten", "order-again", "", postmarksStep, lose},
+	{orderPromise, "one ticket for all orders", "order", every, "", func(e *event) { e.value = 1 }},
+	{orderPromise, "a gap in a studio's numbers", "order-audit", "", "", oneMore},
+	{promptPromise, "sales of over 3 s", "order", every, "calm", later(saleLimit)},
 	{strong + 13, "tiles taken back", "tile", every, "export", coded("404")},
 	{strong + 13, "handovers taken back", "total", every, "export", func(e *event) { e.num = 0 }},
 	{strong + 14, "tiles denied by old disks", "tile", every, "all-on-old-disks", coded("404")},

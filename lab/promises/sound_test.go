@@ -24,7 +24,7 @@ const roundsInAStep = 8
 // soundUsers has one user of each class that a planted fault asks for.
 var soundUsers = map[string]int{
 	"command": 1, "sentinel": perWorker, "pinned": perWorker + 1, "typescript": 2 * perWorker, "newcomer": perWorker + 2,
-	"relay": relayUser, "leased": 3 * perWorker, "relayed": 4 * perWorker,
+	"relay": relayUser, "leased": 3 * perWorker, "relayed": 4 * perWorker, "named": 5 * perWorker,
 }
 
 // soundRecord has some steps of the timetable, with every kind of event that a fault is planted in.
@@ -39,6 +39,8 @@ func soundRecord() (plan, *beacon.Chain, []event) {
 		join := event{kind: "join", who: who, code: class, num: 1, got: r.due(1) - 100}
 		if class == "newcomer" {
 			join.num = 0 // it waits for no round
+		} else if class == "named" {
+			join.note = byName
 		}
 		r.add(join)
 	}
@@ -47,7 +49,8 @@ func soundRecord() (plan, *beacon.Chain, []event) {
 		"crowd-watches-first", "calm", "one-dies", "three-hang", "f-die", "late-then-death", "old-disks", "bad-bytes",
 		"kill-everything", "halt-with-traitors", "afterwards", "all-lose-data", "datagrams-lost", "relay-dies",
 		"relays-restart", "half-of-the-list-dies", "members-move", "datagrams-spoiled", "restart-in-a-halt", "export",
-		receiptsStep, "upgrade", "all-on-old-disks",
+		receiptsStep, "upgrade", "all-on-old-disks", "upgrade-again", "name-servers-die", "parked-streams",
+		"halts-in-the-head-start", "slow-disks", postmarksStep, "one-member-restores",
 	} {
 		r.step(name, first)
 		first += roundsInAStep
@@ -102,7 +105,14 @@ func (r *recorder) step(name string, first uint64) {
 		r.sweep(17, last)
 	case "upgrade":
 		r.sweep(75, last)
-	case "restart-in-a-halt":
+	case "parked-streams":
+		at := r.due(first) + 20
+		r.add(event{kind: "parked", who: r.Members, num: first, value: first - 1, sent: at - 2000, got: at, code: "ok"})
+	case "slow-disks":
+		for _, kind := range []string{"voters", "all-vote", "slow-block", "slow-named"} {
+			r.add(event{kind: kind, sent: from, got: from + 1000, code: "ok"})
+		}
+	case "restart-in-a-halt", "halts-in-the-head-start":
 		haltEnds = r.due(first+3) - 500
 		r.span("outage", 0, from, haltEnds)
 		r.span("beyond", 0, from, haltEnds)
@@ -128,6 +138,23 @@ func (r *recorder) step(name string, first uint64) {
 	r.draw(name, first)
 	r.tile(name, first)
 	r.ticket(name, first)
+	r.order(name, first)
+}
+
+// order sells two postmarked tickets in the calm, and asks for them again in the end.
+func (r *recorder) order(step string, first uint64) {
+	kinds := map[string][]string{
+		"calm": {"order", "order-accepted", "order-result"}, postmarksStep: {"order-again", "order-result"},
+	}[step]
+	for n, order := range []string{"one", "another"} {
+		for _, kind := range kinds {
+			r.add(event{kind: kind, sent: r.due(first) - 10, got: r.due(first), code: "ok", note: order,
+				num: 13, value: uint64(7 + n), bytes: uint64(r.due(11))})
+		}
+	}
+	if step == postmarksStep {
+		r.add(event{kind: "order-audit", got: r.due(first), code: "ok"})
+	}
 }
 
 // tile has a mirror give the first tile and the lineage, once that tile is final.
@@ -174,7 +201,7 @@ func (r *recorder) publish(round uint64, at int64) {
 		r.give("http-first", mirror, round, at)
 		r.give("http-second", mirror, round, at+5)
 	}
-	for _, class := range []string{"command", "sentinel", "pinned", "typescript", "relay", "leased", "relayed"} {
+	for _, class := range []string{"command", "sentinel", "pinned", "typescript", "relay", "leased", "relayed", "named"} {
 		r.give("round", soundUsers[class], round, at+10)
 	}
 }

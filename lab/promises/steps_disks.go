@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// In these steps servers come back with old, empty or damaged disks.
+// In these steps servers come back with old, empty, damaged or slow disks.
 
 // copyDisks is for servers that are paused.
 func (d *driver) copyDisks(which []int) {
@@ -155,11 +155,8 @@ func (d *driver) badBytes() {
 	})
 }
 
-// loseData takes every member's data folder away. Member 1 is told to restore from the mirrors.
+// loseData takes every member's data folder away.
 func (d *driver) loseData() {
-	for _, url := range d.URLs {
-		d.servers[1].argv = append(d.servers[1].argv, "--restore-from", url)
-	}
 	end := span("beyond", 0, "")
 	d.comeBack(d.numbers(0, d.Members), 17, func(_ int, p *process) { check(os.RemoveAll(p.data)) })
 	end()
@@ -178,25 +175,56 @@ func (d *driver) restoreAll() {
 		missed("there were no copies of all members' disks", 1)
 		return
 	}
-	defer d.keepCommands()()
 	end := span("beyond", 0, "")
 	d.fault(d.numbers(d.Members, len(d.servers)), "cut")
 	for _, p := range d.servers[d.Members:] {
 		defer d.slow(p, "10.1.0.0/16", 300)()
 	}
-	d.comeBack(d.copied, 11, func(_ int, p *process) {
-		d.restoreCopy(p)
-		d.guard(p)
-	})
+	d.comeBack(d.copied, 11, func(_ int, p *process) { d.restoreCopy(p) })
 	end()
 	d.awaitWell()
 	d.sweep(11)
 }
 
+// slowDisks has every quorum need a member whose syncs each take a thirtieth of a block's time.
+// Those members run the product with the hook in testdata/slow.go.
+func (d *driver) slowDisks() {
+	defer d.keepCommands()()
+	slow, setting := d.pick(d.f()+1), d.path("work", "sync-time")
+	for turn := range slices.Chunk(slow, d.f()) {
+		d.kill(turn)
+		for _, i := range turn {
+			p := d.servers[i]
+			p.argv[0], p.env = d.path("bin", "slow"), append(p.env, "SYNC_TIME="+setting)
+		}
+		d.restart(turn)
+		d.awaitWell()
+	}
+	height := d.nextHeight(time.Now().Add(5 * time.Second))
+	time.Sleep(time.Until(d.heightStart(height).Add(-5 * time.Second)))
+	d.fault(slow, "slow")
+	block := time.Duration(d.chain.RoundsPerBlock()) * d.chain.Period()
+	check(os.WriteFile(setting, []byte((block / 30).String()), 0o644))
+	defer os.Remove(setting)
+	began := d.heightStart(height)
+	d.agreed(len(d.servers)-1, height, began.Add(d.chain.Lookahead()+time.Second))
+	emit(event{kind: "slow-block", num: height, sent: began.UnixMilli(), code: "ok"})
+	time.Sleep(time.Until(began.Add(15 * time.Second))) // a member judges its disk by several syncs
+	e := event{kind: "slow-named", code: "ok"}
+	for _, m := range d.status(d.Members - 1).Members {
+		if (m.Says.SlowSync > 0) != slices.Contains(slow, slices.Index(d.Names, m.Name)) {
+			e.num, e.note = e.num+1, fmt.Sprintf("%s%s has %d ms. ", e.note, m.Name, m.Says.SlowSync)
+		}
+	}
+	emit(e)
+}
+
 // fork tries to have one block sealed twice. While f members are down, the rest seal it. Then f of those go down, and
 // the first f return. Of the others, f collude, which takes only a copy of their own folders. One is restored from a
-// snapshot, and two have empty disks. Member 1 would ask the mirrors, so it is among those that go down.
+// snapshot, and two have empty disks. None lists a mirror, which would show them the first seal.
 func (d *driver) fork() {
+	defer d.keepCommands()()
+	d.riskOldDisks(d.numbers(0, d.Members))
 	n, f := d.Members, d.f()
 	early, rest := append(d.numbers(n-f+1, n), 1), append(d.numbers(2, n-f+1), 0)
 	late, moving := rest[:f], rest[f:]

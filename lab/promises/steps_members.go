@@ -86,6 +86,28 @@ func (d *driver) lateThenDeath() {
 	d.restart(d.mirror(2))
 }
 
+// haltAtHeadStarts pauses f + 1 members that no mirror pins, just before a head start or within one. Only in the second
+// case may that round open, and it then shows that early shares are in use.
+func (d *driver) haltAtHeadStarts() {
+	which := d.unpinned(d.f() + 1)
+	opened := false
+	for _, ms := range []time.Duration{headStart + 60, 40, headStart + 60, 80} {
+		round := d.chain.RoundAt(time.Now()) + 3
+		time.Sleep(time.Until(d.chain.Due(round).Add(-ms * time.Millisecond)))
+		end := span("beyond", 0, "")
+		d.pause(which)
+		endOutage := span("outage", 0, "")
+		wait(3)
+		opened = opened || d.newest.Load() >= round
+		endOutage()
+		d.resume(which)
+		end()
+	}
+	if !opened {
+		missed("no round opened by its early shares", 23)
+	}
+}
+
 // killEverything kills all members and mirrors at once.
 func (d *driver) killEverything() {
 	all := d.numbers(0, len(d.servers))

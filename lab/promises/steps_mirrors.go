@@ -108,9 +108,9 @@ func (d *driver) loseHalf() {
 		missed("no draw was confirmed when half of the list died", 55)
 	}
 	wait(6)
-	d.killOffices()
-	for k := range d.offices {
-		d.openOffice(k, k == 0)
+	killOffices(d.offices)
+	for k, p := range d.offices {
+		d.openOffice(p, k, k == 0)
 	}
 	wait(10)
 	d.restart(d.mirror(0, 3, 4))

@@ -29,14 +29,6 @@ func (d *driver) keepCommands() (undo func()) {
 // flag returns where a process's command has the value of a flag.
 func (p *process) flag(name string) *string { return &p.argv[slices.Index(p.argv, name)+1] }
 
-// guard gives a member the guide's defence against old disks, which a devnet does without.
-func (d *driver) guard(p *process) {
-	p.argv = slices.DeleteFunc(p.argv, func(word string) bool { return word == "--risk-old-disks" })
-	if !slices.Contains(p.argv, "--restore-from") {
-		p.argv = append(p.argv, "--restore-from", strings.Join(d.URLs, ","))
-	}
-}
-
 // move gives f members new addresses at once, and edits no list. Then f others die, so that the moved ones are needed.
 // At last they move back.
 func (d *driver) move() {
@@ -87,29 +79,23 @@ func (d *driver) expectAddresses(addresses []string, members []int) {
 	}
 }
 
-// upgrade takes all members and three mirrors back to the last release, and then upgrades them by the changelog.
+// upgrade takes all members and three mirrors back to a release, and then upgrades them by the changelog.
 // One member and one mirror begin that release with no data, so that it has written all that they then hold.
-func (d *driver) upgrade() {
+func (d *driver) upgrade(release string) {
 	undo := d.keepCommands()
 	defer undo()
 	d.inTurns(func(i int, p *process) {
-		p.argv[0] = d.path("bin", "released")
-		if i < d.Members {
-			d.guard(p)
-		} else {
+		p.argv[0] = d.path("bin", release)
+		if i >= d.Members && release == "bd7d54a" {
 			p.argv[slices.Index(p.argv, "--pin")] = "--upstream"
 		}
 		if i == 2 || i == d.Members+mayFail {
 			check(os.RemoveAll(p.data))
 		}
 	})
-	d.expectBlock(92, "under the last release")
+	d.expectBlock(92, "under "+release)
 	undo()
-	d.inTurns(func(i int, p *process) {
-		if i < d.Members {
-			d.guard(p)
-		}
-	})
+	d.inTurns(func(int, *process) {})
 	d.expectBlock(92, "after the upgrade")
 	d.sweep(75)
 }

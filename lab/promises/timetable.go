@@ -89,7 +89,16 @@ var steps = []step{
 	always("export", (*driver).exportTiles, 88, 98),
 	always(receiptsStep, (*driver).collectReceipts, 83, 85),
 	inSmall("all-on-old-disks", (*driver).restoreAll, 1, 11, 14, 54),
-	inSmall("upgrade", (*driver).upgrade, 75, 92),
+	inSmall("upgrade", func(d *driver) { d.upgrade("bd7d54a") }, 75, 92),
+	inSmall("upgrade-again", func(d *driver) { d.upgrade("e9cccf82") }, 75, 92),
+	always("name-servers-die", (*driver).killNameServers, 30, 36, 42, 44),
+	always("parked-streams", (*driver).park, parkedPromise),
+	always("halts-in-the-head-start", (*driver).haltAtHeadStarts, 23),
+	always("restart-with-no-mirror", (*driver).restartWithNoMirror, leavePromise),
+	always("all-restart-guest-dead", (*driver).restartBesideADeadGuest, guardPromise, leavePromise),
+	always("slow-disks", (*driver).slowDisks, 20, slowDiskPromise, namingPromise),
+	always(postmarksStep, (*driver).crashStudios, postmarkPromise, orderPromise, promptPromise),
+	inSmall("one-member-restores", (*driver).restoreThroughOne, 17),
 }
 
 // play makes a record in a folder. It must be the first process of new namespaces, in which run.sh starts it.
@@ -142,8 +151,8 @@ func (d *driver) startLoad() {
 	for j := range mirrors {
 		go d.stream(d.Members+j, "first")
 		go d.stream(d.Members+j, "second")
-		if !slices.Contains(d.followed[:j], d.followed[j]) {
-			go d.stream(d.followed[j], "first")
+		if !slices.Contains(d.Followed[:j], d.Followed[j]) {
+			go d.stream(d.Followed[j], "first")
 		}
 	}
 	time.Sleep(time.Until(d.chain.Due(4)))
@@ -161,6 +170,7 @@ func (d *driver) startLoad() {
 	go d.organise()
 	go d.readTiles()
 	d.openOffices()
+	d.openStudios()
 	d.wakeReaders = d.pauseReaders()
 	wait(6)
 }

@@ -3,17 +3,20 @@
 import { createHash } from "node:crypto";
 import { openSync, readFileSync, writeSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client } from "../../dist/index.js";
 import { drawId, find, List, Organiser } from "../../dist/draw/index.js";
 
 // The role is a number, which decides how it behaves, or "far" for a busy reader on a slow link.
+// One that is "named" is busy too. It uses Node's own entry point, and knows the mirrors only by name.
 const [dir, number, role] = [process.argv[2], Number(process.argv[3]), process.argv[4]];
 const far = role === "far";
-const i = far ? 2 : Number(role);
-const long = !far && [1, 2, 5].includes(i % 8); // it lists the hostile mirrors four times over
+const named = role === "named";
+const { Client } = await import(named ? "../../dist/node.js" : "../../dist/index.js");
+const i = far || named ? 2 : Number(role);
+const long = !far && !named && [1, 2, 5].includes(i % 8); // it lists the hostile mirrors four times over
 const onlyWaits = [3, 5].includes(i % 8);
 const busy = [1, 2, 6].includes(i % 8);
 const plan = JSON.parse(readFileSync(`${dir}/plan.json`));
+if (named) plan.URLs = plan.URLs.map((_, j) => `https://mirror-${j}.test:8443`);
 const file = openSync(`${dir}/record/${number}.txt`, "w");
 const who = number * 100000;
 const digest = (x) => createHash("sha256").update(JSON.stringify(x)).digest("hex").slice(0, 12);
@@ -104,7 +107,7 @@ async function waited(r) {
 }
 
 const from = client.roundAt(new Date()) + 1;
-const note = far ? "300 ms away" : long ? "with the long list" : "";
+const note = far ? "300 ms away" : named ? "by name" : long ? "with the long list" : "";
 emit({ kind: "join", num: from, round: far ? 300 : 0, code: "typescript", note });
 if (i % 2) await read("latest", 0);
 setInterval(
