@@ -5,6 +5,9 @@ Two checks record what clients get while servers fail. [The promise check](#the-
 ## The promise check
 [The promise check](../../lab/README.md#the-promise-check) plays a fixed timetable of faults, and judges what clients got against [the list of promises](../../docs/PROMISES.md).
 
+### With the guard, postmarks and five more faults
+The question for 32 cores: does the final code keep its promises at 12 and at 120 members, with its default guard? The check needs ten quiet cores for the first, and 32 for the second.
+
 ### With the stronger words, tiles, offices, moves and upgrades
 Nine steps and [13 stronger verdicts](../../lab/README.md#the-stronger-words) were added. No earlier step, limit or seed changed, but two offices and a reader of tiles now run beside all steps.
 
