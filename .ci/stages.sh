@@ -297,20 +297,44 @@ stage_web() {
 	TALLYGLASS=../bin/tallyglass npm test --prefix web
 }
 
+# refused SCRIPT ARGUMENT... checks that a script of the release takes these for a mistake.
+refused() {
+	local status=0
+	"deploy/$1" "${@:2}" || status=$?
+	[ "$status" -eq 2 ]
+}
+
 # What operators install. The two Go tests also use promtool, now that it is there.
 stage_deploy() {
 	stage_build
 	promtool check config deploy/prometheus/prometheus.yml
 	promtool test rules deploy/prometheus/*_test.yml
 	go test -count 1 -run 'TestOperating|TestEveryDashboardQueryParses' ./cmd/tallyglass
-	local units unit complaints
+	local units unit complaints arch
+	in_memory
 	units=$(mktemp -d)
 	for unit in deploy/systemd/*.service; do
 		sed "s|/usr/local/bin/|$PWD/bin/|" "$unit" >"$units/${unit##*/}" # the program must exist
 	done
 	complaints=$(systemd-analyze verify "$units"/* 2>&1) # it only warns of an unknown setting
 	rm -r "$units"
-	! grep tallyglass <<<"$complaints"
+	if grep tallyglass <<<"$complaints"; then false; fi
+	check refused deb.sh amd64 arm64
+	check refused image.sh amd64 arm64
+	check refused packages.sh 0.0.1
+	check refused release.sh v0.0.1
+	check refused release.sh '' linux/amd64
+	arch=$(dpkg --print-architecture)
+	deploy/deb.sh "$arch"
+	deploy/image.sh "$arch"
+	lintian --allow-root --fail-on error,warning "dist/tallyglass-$(<internal/sys/version/VERSION)-linux-$arch.deb" &
+	local linting=$!
+	if unshare --mount true 2>/dev/null; then
+		.ci/installed.sh
+	else
+		echo "not installed or run: this user cannot make a mount namespace"
+	fi
+	wait "$linting"
 }
 
 # Each way to install, and the example in each language. The compilers' warnings count as errors.
@@ -319,16 +343,19 @@ stage_outside() {
 	.ci/outside.sh
 }
 
-# A release must not depend on its folder or on the compiler's cache.
+# A release must not depend on its folder, its time, its umask or the compiler's cache.
+# The first build leaves the usual cache ready for stage_deploy.
 stage_release() {
-	[ "$cores" -ge 8 ] || skip "two builds from nothing need 8 cores"
+	[ "$cores" -ge 8 ] || skip "two whole builds need 8 cores"
 	local scratch copy
 	in_memory
 	scratch=$(mktemp -d)
 	for copy in one another; do
 		mkdir "$scratch/$copy"
 		git archive HEAD | tar -x -C "$scratch/$copy"
-		GOCACHE="$scratch/$copy.cache" "$scratch/$copy/deploy/release.sh" check linux/amd64
+		env -C "$scratch/$copy" sh -c 'deploy/release.sh linux/amd64 && deploy/deb.sh && deploy/image.sh'
+		export GOCACHE=$scratch/cache
+		umask 077
 	done
 	diff -r "$scratch"/{one,another}/dist
 	rm -r "$scratch"

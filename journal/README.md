@@ -1,6 +1,6 @@
 # The journal
 
-**Start with [the story in ten decisions](story.md).** It is one page, and says how Tallyglass came to be built as it is.
+**Start with [the story](story.md).** It is short, and says how Tallyglass came to be built as it is.
 
 The rest of this page is an index. There is one file for each decision, which gives the problem, the options with their numbers, what failed, and the wrong guesses.
 [The architecture page](../docs/ARCHITECTURE.md#glossary) explains the words. Each file has the figures from when its
@@ -12,6 +12,7 @@ Many entries below are marked with their version. The older ones may use [names 
 ## Before the first line
 - [The job, and the one number](job-and-target.md)
 - [Which sharing scheme](sharing-scheme.md)
+- [The reduction behind a round's secrecy](secrecy-reduction.md): the algebra for the page on secrecy
 - [Attacking the design before building it](attacking-the-design.md)
 
 ## Agreement
@@ -26,6 +27,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [How a member that has lost its record votes again](lost-records.md) (version 2)
 - [Peers give a restarted member leave to vote](leave-to-vote.md): the guard against old disks
 - [Guests give leave after a restart of all](guests.md): the mirrors' half of that guard, and the IDs of stores
+- [One value, function by function](one-value-function-by-function.md): the long form of the architecture page
 - [Why the members' rules hold](why-the-rules-hold.md): the arguments for the protocol page
 - [How a member goes from one committee to the next](handovers.md) (version 2)
 - [A handover that no resume can undo](final-handovers.md): notices, safe resumes, and giving a block up
@@ -93,6 +95,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Parked streams: the gate](parked-streams.md)
 - [The keeper](keeper.md)
 - [A million parked streams](a-million-streams.md)
+- [Leases or streams](leases-or-streams.md): why both stay
 - [Endless streams, which also bring seals](endless-streams.md), and why hearings lose nothing
 - [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)
 - [Nobody is trusted for a place in a list](pins-and-lists.md)
@@ -180,6 +183,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Making CI quick](quick-ci.md), and then [CI from queues](ci-queues.md)
 - [CI on eight cores](ci-on-eight-cores.md)
 - [What could be deleted, and what had to stay](what-went.md)
+- [A smaller product: the commands, draws and tickets](a-smaller-product-tools.md)
 - [Running version 2 at full size](version-2-at-full-size.md) (version 2)
 - [What a peer may cost: one upload budget, and a charge for raw bytes](link-budgets.md) (version 2)
 - [Attacking the accounts and the fetcher](attacking-the-accounts.md) (version 3)
@@ -197,14 +201,17 @@ Many entries below are marked with their version. The older ones may use [names 
 - [A file that cannot be read is unknown](unreadable-files.md)
 - [Running it for years](running-it.md)
 - [Who may end a server](who-may-end-a-server.md)
+- [A version, a package and an image](packaging.md)
 - [When an answer is final for caches](final-for-caches.md)
 
 ## Reading it
 - [What each version changed](versions.md)
-- [What the promises traded](promises-traded.md)
+- [What the promises traded](promises-traded.md), and [where each came from](promise-sources.md)
 - [Where the documents disagreed](contradictions.md)
+- [The open bugs in full](open-bugs.md)
 - [Remainders that no test shows](remainders.md)
 - [Folders and names, and the product's size](folders-and-names.md) (version 2)
+- [A smaller product: the servers and the Go client](a-smaller-product-servers.md)
 - [A newcomer's trial of the documents](newcomer-trial.md) (version 2)
 - [A second trial: calls, exports, setting up and Solidity](second-trial.md)
 - [A model's trial of the README and the architecture page](readers-trial.md)
@@ -740,7 +747,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [OC1](bugs/OC1-overlay-makes-the-original-a-copy.md) | On an overlay file system, an office in Go took its own folder for a copy | fixed | a tester |
 | [OC2](bugs/OC2-wait-delays-too-much.md) | The wait for a seller delayed results after an orderly reboot, and later sales too | fixed | a tester |
 | [OC3](bugs/OC3-snapshot-beside-a-stopped-seller.md) | A snapshot that is opened beside a stopped seller withholds later sales | open | a review |
-| [OC4](bugs/OC4-failed-write-gives-two-tickets.md) | A failed write that cannot be taken back can give an order two tickets | open | a review |
+| [OC4](bugs/OC4-failed-write-gives-two-tickets.md) | A failed write that cannot be taken back can give an order two tickets | fixed | a review |
 | [YT1](bugs/YT1-claim-outruns-its-twin.md) | After a kill, a restart and a restore, no ticket of a batch had a receipt | fixed | a tester |
 | [YT2](bugs/YT2-closed-pipe-ends-a-command.md) | A closed pipe ended a command between showing a code and registering it | fixed | a tester |
 | [YH2](bugs/YH2-member-with-no-seat-takes-rounds-back.md) | A member with no seat, an old disk and a slow clock took rounds back | fixed | a review |
@@ -809,7 +816,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [PH11](bugs/PH11-second-draw-skips-the-warning.md) | No warning came of more winners than entrants | fixed | a tester |
 | [PH12](bugs/PH12-every-proof-is-not-marked-private.md) | A file with every private name was named like the one to publish | fixed | a tester |
 | [PH13](bugs/PH13-full-stop-and-byte-order-mark.md) | A true link or receipt was called damaged | fixed | a tester |
-| [PH14](bugs/PH14-misread-file-of-an-earlier-plan.md) | A file that an earlier plan misread is called false | open | a tester |
+| [PH14](bugs/PH14-misread-file-of-an-earlier-plan.md) | A file that an earlier plan misread is called false | fixed in part | a tester |
 | [WL1](bugs/WL1-every-listed-mirror-emptied.md) | Restored members fork if every mirror that they list was emptied too | fixed | a tester |
 | [ZC1](bugs/ZC1-slow-mirror-lifts-the-guard.md) | A mirror with a slow clock lets restored members fork | fixed | a tester |
 | [ZC2](bugs/ZC2-fast-clock-stops-following.md) | After a mirror's clock was briefly fast, restarted members do not vote | fixed | a tester |
@@ -828,6 +835,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [XK4](bugs/XK4-mirror-vouches-for-old-disks.md) | A mirror caught up from a restored member, and lifted the guard against old disks | fixed | a tester |
 | [WR1](bugs/WR1-live-test-server-falls-behind.md) | The tests' live server fell behind the clock on a busy machine | fixed | CI |
 | [WR2](bugs/WR2-devnet-ends-before-its-scripts.md) | A test's devnet ended while its scripts waited for their turns | fixed | a developer |
+| [UG2](bugs/UG2-upgrade-with-a-mirror-that-saw-no-decision.md) | An upgrade of all at once halts if a mirror is newer than the overdue block | open | a test |
 | [WP1](bugs/WP1-early-denial-outlives-its-time.md) | Beside a hung mirror, a read begun just before its round was due ended in "not yet" | fixed in part | a tester |
 | [WP2](bugs/WP2-immutable-seal-changes.md) | An immutable seal changes its evidence after an empty disk | open | a tester |
 
@@ -841,6 +849,7 @@ These pages are kept as they were written. Each names the commits that it measur
 - [What the promise check and the outside checker found](results/promises.md)
 - [Fault scenarios at 120 members](results/scenarios.md)
 - [Beside the release, the baseline, Nchan and nginx](results/side-by-side.md), and [the figures before that](results/before-side-by-side.md)
+- [Every figure before the whole target was run](results/before-the-whole-target.md)
 - [Changes of members and keys](results/handovers.md)
 - [Registering draws under faults and floods](results/draws.md)
 - [One member under siege](results/siege.md)

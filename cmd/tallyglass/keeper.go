@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/keeper"
 	"tallyglass.example/tallyglass/internal/ops/doctor"
 	"tallyglass.example/tallyglass/internal/ops/setup"
@@ -133,7 +134,7 @@ func setUpKeeper(cmd *cobra.Command, site *setup.Site, given map[string]any) err
 		given["socket"] = k.Socket
 	}
 	mirror, told := &setup.Site{Root: site.Root, Role: "mirror"}, map[string]any{"keeper": k.Socket}
-	if isSetUp, err := durable.Exists(mirror.UnitPath()); err != nil || !isSetUp {
+	if isSetUp, err := durable.Exists(mirror.Home()); err != nil || !isSetUp {
 		return errors.Join(err, errors.New(`no mirror is set up here; run "tallyglass setup mirror" first`))
 	} else if err := tryOut(mirror, told, mirrorServer, func() error { _, err := m.config(); return err }); err != nil {
 		return fmt.Errorf("the mirror's settings: %w", err)
@@ -162,6 +163,6 @@ func doctorKeeperCommand() *cobra.Command {
 		},
 	}
 	f.addFlags(cmd)
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	return cmd
 }

@@ -23,36 +23,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/cli"
+	"tallyglass.example/tallyglass/internal/cli/draws"
 	"tallyglass.example/tallyglass/internal/ops/change"
-	"tallyglass.example/tallyglass/internal/spec"
 )
-
-// invalid marks an error as a verdict on the input, for exit status 1.
-type invalid struct{ error }
-
-func (e invalid) Unwrap() error { return e.error }
-
-// pending marks a draw that is not shown to be registered, for exit status 3.
-type pending struct{ error }
-
-// refused reports whether a verifier found fault with a document.
-func refused(err error) bool {
-	return errors.Is(err, spec.ErrInvalid) || errors.Is(err, spec.ErrMalformed) || errors.Is(err, spec.ErrConflict)
-}
-
-// verdict marks such an error for exit status 1, and leaves any other as it is.
-func verdict(err error) error {
-	if errors.Is(err, spec.ErrConflict) {
-		return invalid{fmt.Errorf("%w; ask the beacon's operators which is the true one", err)}
-	} else if refused(err) {
-		return invalid{err}
-	}
-	return err
-}
-
-// offline lets Ctrl-C end a command at once. It has nothing to wind down, and
-// may be blocked on its input.
-func offline(*cobra.Command, []string) { signal.Reset(os.Interrupt, syscall.SIGTERM) }
 
 func main() {
 	outlastReaders()
@@ -67,10 +41,10 @@ func main() {
 		os.Exit(128 + int(syscall.SIGPIPE)) // as a shell reports that signal
 	}
 	fmt.Fprintln(os.Stderr, "tallyglass:", strings.Join(strings.Fields(err.Error()), " "))
-	if errors.As(err, new(invalid)) || errors.Is(err, change.ErrRefused) {
+	if cli.IsInvalid(err) || errors.Is(err, change.ErrRefused) {
 		os.Exit(1)
 	}
-	if errors.As(err, new(*draw.UnprovenError)) || errors.As(err, new(pending)) {
+	if errors.As(err, new(*draw.UnprovenError)) || cli.IsPending(err) {
 		os.Exit(3)
 	}
 	os.Exit(2)
@@ -100,8 +74,8 @@ func rootCommand() *cobra.Command {
 		watchCommand(),
 		exportCommand(),
 		verifyCommand(),
-		drawCommand(),
-		ticketCommand(),
+		draws.Command(),
+		draws.TicketCommand(),
 		gameCommand(),
 		matchCommand(),
 		lockCommand(),

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"tallyglass.example/tallyglass/internal/cli"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/setup"
 	"tallyglass.example/tallyglass/internal/sys/durable"
@@ -23,11 +24,9 @@ func setupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "setup",
 		Short: "Prepare this machine for a member or a mirror, or change its settings",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(setupMemberCommand(), setupMirrorCommand(), setupKeeperCommand())
-	return cmd
+	return withSubcommandsOnly(cmd)
 }
 
 const setupHelp = `Make the %[1]s's user, folders, settings and systemd unit. It starts nothing. Run it as root.
@@ -54,7 +53,7 @@ func (f *setupFlags) addFlags(cmd, server *cobra.Command) {
 	cmd.Flags().StringSliceVar(&f.chains, "for", []string{"beacon"}, "the `CHAIN` to serve: beacon or draws")
 	cmd.Flags().StringVar(&f.root, "root", "",
 		"put everything below this `DIR` and make no user, to try it out or to run without systemd")
-	addJSONFlag(cmd)
+	cli.AddJSONFlag(cmd)
 	takesSection(cmd, f.role)
 }
 
@@ -194,7 +193,7 @@ func (r setupResult) print(cmd *cobra.Command, site *setup.Site) error {
 	r.Settings, r.Start = site.SettingsPath(), "systemctl enable --now "+site.Unit()
 	if site.Root != "" {
 		r.Start = fmt.Sprintf("tallyglass %s --config %s", site.Role, r.Settings)
-	} else if _, err := os.Stat("/usr/local/bin/tallyglass"); err != nil {
+	} else if _, err := os.Stat("/usr/local/bin/tallyglass"); err != nil && !site.IsPackaged() {
 		fmt.Fprintln(cmd.ErrOrStderr(), "warning: the unit runs /usr/local/bin/tallyglass, so install the program there")
 	}
 	if !site.HasShippedUnit() {
@@ -210,7 +209,7 @@ func (r setupResult) print(cmd *cobra.Command, site *setup.Site) error {
 			text += fmt.Sprintf("%-12s %s\n", line[0], line[1])
 		}
 	}
-	return printResult(cmd, r, text)
+	return cli.PrintResult(cmd, r, text)
 }
 
 func setupMirrorCommand() *cobra.Command {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import * as fs from "node:fs";
+import { syncBuiltinESMExports } from "node:module";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -147,6 +148,35 @@ test("a write that fails at the twin is taken back", async (t) => {
   await assert.rejects(sell());
   assert.deepEqual(await file.end(60_000), { saved: 1, isExact: true });
   assert.equal((await folder.read(file.batch.claim))[0].batch.size, 1);
+});
+
+test("a write that cannot be taken back gives its order no second ticket", async (t) => {
+  t.mock.method(console, "warn", () => {});
+  t.mock.method(Date, "now", () => +chain.due(1000));
+  const folder = await newFolder(t);
+  let office = await Office.open(client, organiser, folder.dir);
+  t.after(() => office.close());
+  const sell = (order) => office.submit({ method: "integers", count: 1, range: { min: 1, max: 6 }, order });
+  await sell("bo-16");
+  const [[, [path]]] = await waitingIn(folder.dir);
+  fs.mkdirSync(`${path}.2`); // so the next write fails at its last step
+  const truncate = t.mock.method(fs.promises, "truncate", () => Promise.reject(new Error("the disk refuses")));
+  syncBuiltinESMExports(); // and so does taking it back
+  await assert.rejects(sell("ann-17"), { code: "EISDIR" }).finally(() => {
+    truncate.mock.restore();
+    syncBuiltinESMExports();
+  });
+  fs.rmdirSync(`${path}.2`);
+  assert.match(fs.readFileSync(path, "utf8"), /ann-17/);
+  await assert.rejects(sell("ann-17"), { code: "unavailable", message: /opened again/ });
+  await sell("cy-18");
+  await office.close();
+  office = await Office.open(client, organiser, folder.dir);
+  assert.deepEqual(await sell("ann-17"), await sell("ann-17"));
+  const orders = [];
+  for await (const { order } of office.sold()) orders.push(order);
+  assert.deepEqual([orders.sort(), office.stats.repeated], [["ann-17", "bo-16", "cy-18"], 2]);
+  await office.close();
 });
 
 test("a restore gives a folder no second seller", async (t) => {
