@@ -117,3 +117,17 @@ The first row ran again at the end, with only the stores emptied, and ended the 
 
 ## What is left
 Nothing was run at 120 members then. The promise check has since been given the guard, and [its results](results/promises.md#the-promise-check) cover both sizes.
+
+## What an operator sees
+A host that many operators share could restore too many old disks at once. So **`restore-from` must name mirrors, and only ones that would not be restored with your member.**
+After each start the member votes as soon as 81 members that vote show no newer block, or after 20 s if 40 do. It needs its mirrors only if fewer are left, as after a power cut, or to join a handover's vote that is under way.
+While it votes, it lists the mirrors that keep up with it as its *guests*, each with the ID of its store. It later needs the newest block of every guest, from the same store, and gives its other mirrors 20 s.
+A mirror that died two blocks earlier is no guest, and nor is a relay. A store that is emptied, copied or moved to another disk gets a new ID, which voting members take up within a block.
+Name your own mirror and two other operators', each by its own address and not by a load balancer's. Do not all name the same one, since a dead guest holds up whoever lists it. Let proxies pass on `Tallyglass-Store`. A member with no mirror starts only with `risk-old-disks = true`.
+
+| file | if it is lost | if an old copy is restored |
+| --- | --- | --- |
+| `keys/pending`, with the coming rounds and the block that is being voted on | The member copies them from the data folder, or fetches them. | No harm. |
+| `keys/guests` | Until it has voted, the member waits for all its mirrors, and refuses a store that is newer than its newest block. | It waits for the guests of that time, or for its peers. |
+| the rest of `keys` | The member asks its peers again. A leaver may go before they have its last round. | No harm. A leaver may stay for 64 rounds more. |
+| `peers.json`, and `keys/addresses` and its copy `addresses.2` with those that the member has learned | Ask another operator for the output of `tallyglass peers`. | The member learns the rest again, if 40 are still right. |
