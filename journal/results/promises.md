@@ -8,6 +8,67 @@ Two checks record what clients get while servers fail. [The promise check](#the-
 ### With the guard, postmarks and five more faults
 The question for 32 cores: does the final code keep its promises at 12 and at 120 members, with its default guard? The check needs ten quiet cores for the first, and 32 for the second.
 
+**What changed in the check.** Nine steps and eight verdicts were added, with 22 planted faults. The time limit grew by the 480 s that those steps were expected to take. No earlier limit or seed changed, but two things run differently in the earlier steps:
+
+- Two more offices sell postmarked tickets throughout, and every server lists their keys.
+- Members have the default guard, with all six mirrors in `restore-from`. So in `all-lose-data` each may now fetch the past by itself. Its old form, where only one can, is `one-member-restores`, which is played only at 12 members.
+
+#### The final run at 120 members
+`lab/promises/run.sh full f8799fc2` ran once, in 29 minutes on 32 EPYC cores of a virtual machine that did nothing else. That commit has the product of cef68ca0.
+Its 3,192 Go and 12 TypeScript clients, with 25 more by name, had 2,488,899 rounds and made 2,573,919 reads. There were 557 claims.
+
+**Every row of the list that it judges was kept, and no answer was wrong. Two of the stronger verdicts were broken,** both by bugs that were already open. The judge caught all 109 planted faults for which the record had a place.
+
+| verdict | which | what the record shows |
+| --- | --- | --- |
+| kept | 84 | |
+| **broken** | P31+ | In `mirror-waves`, 2 of 23,060 rounds were late, by up to 536 ms where 350 are allowed. That fits [YP1](../bugs/YP1-waves-outrun-the-pauses.md), and was not traced. |
+| **broken** | P55+ | With three of six mirrors dead, 2 of 1,468 look-ups took 7.8 and 17.3 s, until a fourth came back ([KB13](../bugs/KB13-draws-wait-for-a-majority.md)). |
+| unsure | P43+, P48+ | Two and four checks were late while the cores were full. |
+
+#### The final run at 12 members
+`lab/promises/run.sh small f8799fc2` then ran once, in 27 minutes on 24 of those cores. Its first seconds, in which it built, overlapped the other run's judging.
+Its 1,392 Go and 8 TypeScript clients, with 25 more by name, had 995,895 rounds and made 1,336,764 reads. There were 483 claims.
+
+**No answer was wrong, but P56 was broken, and so were the same two stronger verdicts.** It kept the other 87, and none was unsure. The judge caught all 115 planted faults.
+
+| broken | what the record shows |
+| --- | --- |
+| P56 | One registration took 158 s, where five blocks are 150 s. It was confirmed. The two upgrades restarted every member in turn three times meanwhile ([UP6](../bugs/UP6-registering-outlasts-five-blocks.md#beside-restarts)). |
+| P31+ | 5 of 23,411 rounds were late, by up to 599 ms. Three were in `mirror-waves`, and two in the waves of `name-servers-die`. That fits YP1 too. |
+| P55+ | One look-up of 1,171 took 17.3 s, while half of the list was dead (KB13). |
+
+| the worst wait | at 12 | at 120 | limit |
+| --- | --- | --- | --- |
+| between the beacon's rounds (P20) | 2.3 s | 2.4 s | 5 s |
+| between a Go client's rounds (P30) | 3.3 s | 4.4 s | 5 s |
+| for a round after a quorum's return (P24) | 3.5 s | 7.2 s | 60 s |
+| that one bad mirror cost a Go client (P31) | 169 ms | 194 ms | 350 ms |
+| until restarted members voted (P16+) | 21.2 s | 24.5 s | 60 s |
+| for a block beside f + 1 slow disks (P25+) | 15.6 s | 33.0 s | the lookahead |
+| for a postmarked ticket (P85d) | 2,088 ms | 2,993 ms | 3,100 ms |
+| of a parked stream (P87+) | 2.3 s | 2.3 s | 3 s |
+
+- **P30 and P85d have little slack at 120 members.**
+- **The new steps are thin.** Each run has one block on slow disks, one dead guest, and 20 plain parked streams. P1+ sees only what `status` says, and no disk is old in that step.
+- The machine was never idle, so neither the tests that need `-crowded` nor `.ci/run large` were played with these runs.
+
+#### Trials
+**Six trials of single steps** ran on four cores that other tests had filled, with the product of 68920fde and a crowd cut to about 20 in all but the first. Their times say nothing.
+Three starved and were stopped, or gave up as P16 does after three minutes. The others found three faults in the new steps, and none in the product:
+
+- The keeper parked none of the plain readers. They were the mirror's neighbours, and it leaves a stream with a route of its own in the kernel.
+- The check read `votes` from the wrong place in `status`, so it saw no member vote. That also made "no vote beside a dead guest" pass for nothing, which only the failure of its counterpart, P16+, showed.
+- The judge missed the planted fault for name servers, which delayed a client's first round too and so left no gap. It now spares that round.
+
+**Both sizes side by side,** on 22 and 10 cores of the virtual machine, were a wrong guess at saving time. They ran 1264a746, which has that same product, and were stopped after eight minutes, since the product had changed. No answer was wrong.
+
+| size | broken | unsure | what the record shows |
+| --- | --- | --- | --- |
+| 120 | P85d | P49, P31+, P43+ | 2 of 68 sales took 12 s, as the members took up a new committee. Their 11 cores were full for all that time, and a round was up to 3.9 s late at one member. On 16 cores it did not happen. |
+| 120 | P55+ | | One look-up took 8.5 s, as above. |
+| 12 | P43+ | P37, P31+ | In 4 of 531 checks beside three bad mirrors, a TypeScript client had its round up to 258 ms after the good ones, where 250 are allowed. In the three rounds that were looked at it was the same client, which fits a low rank that it kept ([CK2](../bugs/CK2-bad-mirror-keeps-its-rank.md)). |
+
 ### With the stronger words, tiles, offices, moves and upgrades
 Nine steps and [13 stronger verdicts](../../lab/README.md#the-stronger-words) were added. No earlier step, limit or seed changed, but two offices and a reader of tiles now run beside all steps.
 
