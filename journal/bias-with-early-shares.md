@@ -33,4 +33,11 @@ The first lost a third of its rounds' head starts while a forged block held agre
 A first attempt at all four controls was stopped: with a load average over 100, the referee of `drop` had not finished its sums after five minutes.
 
 On quieter cores, `tallylab bias controls --rounds 630 --period 150ms` then passed at `28fa2011`, in 6 minutes 23 s. The bit came to 0.86 in `drop`, 0.77 in `threshold` and 0.88 in `cancel`.
-`masks` took 26 s of that, and all its 63 values were foreseen before they were due. Nothing has been tried above 25 members.
+`masks` took 26 s of that, and all its 63 values were foreseen before they were due.
+
+## A pilot at 120 members, and the period
+One network played 240 rounds at `a698c894`, with every time doubled, on four cores that other work shared. **It was void:** only 92 rounds were guessed from early shares in time. Those were 72 of the first 89, and 20 of the rest, when the network kept falling behind.
+The chosen bit came to 0.529 (0.466 to 0.591). A round cost an honest member 28.5 ms and the coalition 317, which at 400 ms would fill 6.6 of 8 cores.
+
+The experiment's machines have their cores to themselves, so it starts at the planned 400 ms. After three minutes we look at how many guesses came in time, and not at the bit.
+If that is under half, and time allows, all 32 networks begin anew with `--period 500ms --lookahead 60s`. The four controls run beside the experiment at 120 members, and not before it. This too was written before the run.

@@ -29,5 +29,13 @@ The product of `cef68ca0` then took over that run's folders, and passed the user
 The receipts differed only in a certificate of the stamp, which [the registry](../docs/REGISTRY.md) allows. So that check was wrong. It now verifies both receipts, and compares all their other bytes.
 No limit was changed for the other failures. Give the run cores of its own.
 
+## A second reading of the replaced check
+A model that had not written `1f499336` read it.
+
+- **The old check was wrong.** The release's own `docs/REGISTRY.md` says that servers may hold different certificates for a stamp's second header. A receipt that is made again may come from another mirror.
+- **The new one is as strict as that page allows.** It leaves the stamp's whole line out of the comparison, which is more than the certificate. But it now verifies the new receipt, against the draw's ID.
+  `Plan.RoundOf` refuses a registered plan with no stamp, verifies the stamp, and compares its claim with the plan's. The certificate and the chain of hashes bind every other part of a stamp, and the round's bytes are still compared.
+- The receipts of the series, the office and the batch are still compared whole.
+
 ## What it does not show
 The genesis and the first keys are written by this tree. No committee changes, no link is shaped, and not all members restart at once. Offices in Node are not played, and nor is going back.
