@@ -64,7 +64,7 @@ This table has all of them, worst first, with the promises that each breaks. [Th
 | [YU1](bugs/YU1-export-stops-short.md) | `export` succeeds without the newest rounds if every address that it is given answers from a mirror that is behind. It prints the true range, and a later run adds the rest. | |
 | [NO7](bugs/NO7-retired-chain.md) | `export` cannot save the last few minutes of a retired chain. `watch --json` can. | |
 | [K4](bugs/K4-members-take-turns.md) | A correct round can still appear in a halt, if members come and go within seconds. | P23 |
-| [UP6](bugs/UP6-registering-outlasts-five-blocks.md) | With blocks of 20 s or less, as in a small beacon, registering a draw can take nearly two minutes. | P56 |
+| [UP6](bugs/UP6-registering-outlasts-five-blocks.md) | With blocks of 20 s or less, as in a small beacon, registering a draw can take nearly two minutes. With blocks of 30 s it has taken 158 s, while all members restarted in turn three times. No test shows that. | P56 |
 | [CK2](bugs/CK2-bad-mirror-keeps-its-rank.md) | If your first mirror falls silent, rounds come 55 ms later for up to a minute. If seven of eight do, that is up to 385 ms. | |
 | [WP2](bugs/WP2-immutable-seal-changes.md) | A seal that is marked immutable can come with other `evidence` once its mirror has refilled an empty disk. Both are valid, and no round changes. | Q30 |
 | [PG13](bugs/PG13-smaller-faults-of-the-page.md) | A file of proofs whose salt was changed can pass. The result is right, but that entrant is not found in it. | P78 |
