@@ -41,3 +41,23 @@ It took 28 minutes, and found two faults that the small run could not have, or o
 | `control`, `bias` | 200 | 827 |
 
 So a machine that is a third slower would not end within 90 minutes. `live` waits for `web`, since both build the TypeScript client, and the last 12 minutes leave over half of the cores idle.
+
+## What it leaves out, on the final product
+
+At `3c43fcbb`, each part had a virtual machine of 8 EPYC cores to itself, with nothing compiled beforehand. Each was played once, and **all passed.**
+
+| part | jobs | seconds | core-seconds |
+| --- | --- | --- | --- |
+| `.ci/run flaws` | 58, so every planted flaw was found | 614 | 4,153 |
+| `.ci/run model` | 1 | 298 | 1,364 |
+| `.ci/run labrace` | 41 | 383 | 2,312 |
+| the scenarios of `faults`, dealt out by length to five machines, each with `--cores 6` | 130 | 615 to 771 | not measured |
+
+The 131st scenario is `from-release`, which skips itself there and [was played apart](upgrading-under-load.md). `large`, and the seeds and fuzzing time of 32 cores, were not played.
+
+The tests that need `-crowded` are in `cmd/tallylab`. Those of open bugs pass if the bug still shows.
+
+| test | cores | outcome |
+| --- | --- | --- |
+| blocks keep up under a flood (KB11) | 1 | The bug still shows. The slowest height took 47.8 s, and the longest gap was 12.5 s. No answer was wrong. |
+| the brief's load; a crash of all mirrors (KB21); 300 members (KB9); false accusations (HS1) | 32 | **Not played,** since we had no such machine. [The comparison](results/beside-e9cccf82.md) has the first one's load, with TypeScript clients added. |

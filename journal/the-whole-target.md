@@ -3,6 +3,8 @@
 **The question for many machines.** 120 members in five regions serve 40,000 clients, 300,000 reads a second and 1,000 postmarked tickets a second, while 39 of them are faulty and mirrors die at the peak.
 Is every answer right, is anything lost, and where does the time go? One machine cannot say: the load alone fills its 32 cores, and it has no distance.
 
+It was played on two products. [The final one](#on-the-final-product) had no wrong answer and the same lag, but it lost reads, and more tickets. The rest of this page is about the earlier one.
+
 **No answer was wrong, and no read or delivery was lost,** with 39 colluding and with 39 dead, of 136 million reads and 8.8 million deliveries. Tickets kept their p99, at 9.1 s.
 After all mirrors crashed, every waiter was on time 3.4 and 3.5 s after their start, where 4 are required. **But there are two misses.**
 
@@ -115,3 +117,63 @@ The load's buyers do not, and such a ticket counts as failed. No wrong result wa
 - The report called the colluders' rounds "a fault" where a mirror had them from a colluder. The table counts those seven and three as waiting for others.
 
 **Not tried:** repeats, a cap on members' uplinks, lost packets, TypeScript clients, and attacks other than `wrong-postmarks`. No client was far from its mirrors.
+
+## On the final product
+Runs 3 and 4 repeat runs 1 and 2 at `a698c894`, whose product is that of `cef68ca0`. They had the same flags, on new machines of the same sizes. Each was played once, and **the benchmark fails both.**
+
+| run | reads; deliveries, in millions | wrong | deliveries missed | reads lost | tickets: p50, p99, in s | tickets failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3: 39 colluding | 77.4; 5.2 | none | none | **105,308** | 8.11, 9.14 | **152** of 258,233 |
+| 4: 39 dead | 58.2; 3.9 | none | none | none | 8.11, 9.42 | **160** of 194,240 |
+
+| spell | rounds | limit | lag: p50, p99, max | calm p99 | read: p50, p99 | every waiter on time |
+| --- | --- | --- | --- | --- | --- | --- |
+| 39 colluding | 45 | 101 | **100, 199,** 598 | 174 | 6.0, **5,308** | |
+| and some mirrors die | 15 | 97 | 108, 199, 467 | 188 | 6.0, 4,522 | |
+| and all crash | 25 | | 101, 2,687, 5,046 | | 6.2, 5,964 | **4.3 s** |
+| 39 colluding, afterwards | 30 | 98 | **99, 184,** 623 | 137 | 5.8, **6,226** | |
+| 39 dead | 30 | 99 | **99, 195,** 598 | 170 | 5.7, **934** | |
+| and some mirrors die | 10 | 97 | 108, 199, 434 | 186 | 6.1, 672 | |
+| and all crash | 25 | | 101, 2,785, 4,653 | | 6.0, 3,899 | 3.6 s |
+
+**One machine of the load had 60% of its time taken by its host, in both runs.** It carried 4% of the clients, which is enough to set a p99. Every lost read was its own, and never left it, for want of a free connection.
+It was also the last to be on time after the crash of run 3, where the next took 3.5 s. We neither replaced it nor played again, and the figures above include it.
+
+| the load's machines, in run 3; in run 4 | that one | the other 24 |
+| --- | --- | --- |
+| the host took | 60%; 60% | at most 6%; 13% |
+| lag p99, in the median round | 287; 295 | 91 to 164; 93 to 178 |
+| read p99, in the median round | 5,636; 1,262 | 21 to 115; 22 to 103 |
+
+So the lag's target is missed without that machine too. **The tickets are not its doing.** They failed at five other machines, and the first failure at each was [a buyer who asked only once](bugs/PM2-buyer-asks-only-once.md).
+They are 312 of 452,473, where the earlier runs had 48. Why they are more is not known. Of 27,161 slips, 36 missed their round.
+At least 140 s stayed sealed, and afterwards every honest member held every round. Real clients had a median lag of 90 and 85, and a longest gap of 6.1 and 5.9 s. The mirrors took 12 to 13 cores, and none over 213 MiB.
+
+### Where its time goes
+The limit, the phases and the legs are counted [as above](#where-the-time-goes). **The p99 is twice the limit.**
+
+| | 39 colluding | and some mirrors die | 39 dead | and some mirrors die |
+| --- | --- | --- | --- | --- |
+| lag p99; the limit | 199; 101 | 199; 97 | 195; 99 | 199; 97 |
+| members: released | 0, 0, 3 (14) | 0, 0, 2 (20) | 0, 0, 2 (7) | 0, 0, 2 (5) |
+| members: arrived | 73, 88, 92 (132) | 74, 88, 91 (109) | 72, 87, 89 (92) | 72, 87, 89 (90) |
+| members: stored | 78, 92, 106 (160) | 78, 92, 103 (131) | 77, 91, 94 (97) | 76, 91, 93 (98) |
+| mirrors: arrived | 76, 92, 94 (105) | 76, 92, 94 (108) | 76, 91, 94 (105) | 77, 92, 93 (105) |
+| mirrors: stored | 79, 94, 100 (113) | 79, 95, 98 (113) | 79, 94, 98 (157) | 79, 95, 98 (112) |
+| mirrors: served | 86, 101, 117 (134) | 87, 103, 108 (129) | 85, 102, 112 (213) | 88, 103, 108 (128) |
+| waiters: in the socket | 96, 124, 279 (582) | 102, 164, 287 (455) | 95, 118, 283 (533) | 102, 164, 258 (418) |
+| waiters: verified | 100, 129, 348 (598) | 108, 170, 356 (467) | 99, 123, 332 (598) | 108, 170, 303 (434) |
+
+| leg | 39 colluding | and some mirrors die | 39 dead | and some mirrors die |
+| --- | --- | --- | --- | --- |
+| waiting: for the timer and the shares | 68.1 (88.7) | 67.9 (87.0) | 64.4 (85.8) | 64.6 (86.0) |
+| computing: member and mirror | 1.9 (2.5) | 2.2 (2.9) | 3.2 (3.6) | 3.4 (4.0) |
+| disk: the member | 0.4 (0.7) | 0.5 (0.8) | 1.0 (1.2) | 1.0 (1.1) |
+| sending: to the mirror | 0.6 (1.6) | 0.8 (2.6) | 1.6 (2.7) | 1.7 (2.8) |
+| disk: the mirror | 1.5 (2.8) | 1.7 (2.5) | 1.5 (2.9) | 1.7 (2.7) |
+| sending: to its readers | 4.2 (5.8) | 4.6 (5.5) | 4.1 (5.5) | 4.5 (5.4) |
+| waiting: for a core or a lock | 2.8 (6.2) | 3.1 (4.9) | 2.9 (6.1) | 3.0 (5.2) |
+| computing, sending, disk, waiting, in % | 2, 6, 2, 89 | 3, 7, 3, 88 | 4, 7, 3, 86 | 4, 8, 3, 85 |
+
+**Why the last were last.** In all 100 of these rounds the last mirror had waited for others: in 98 for the shares or for a colluder, and in two for its upstream's sending. It was 20 to 31 behind the middle one, but for those two.
+The long tail still begins after the mirrors have written. They had all served by 117 in the median round, and the last waiter's socket had the round at 258 to 287. That is about the p99 of the starved machine.
