@@ -60,5 +60,5 @@ The tests that need `-crowded` are in `cmd/tallylab`. Those of open bugs pass if
 | test | cores | outcome |
 | --- | --- | --- |
 | blocks keep up under a flood (KB11) | 1 | The bug still shows. The slowest height took 47.8 s, and the longest gap was 12.5 s. No answer was wrong. |
-| all 120 seats are replaced on time (KB10) | 8 | The bug still shows. The longest gap was 100 s, and the change did not come in time. No answer was wrong. |
+| all 120 seats are replaced on time (KB10) | 8 | The bug still shows, and [far worse than was known](bugs/KB10-crowded-cores-at-120.md). The longest gap was 100 s, and the second change did not come in time. No answer was wrong. |
 | the brief's load; a crash of all mirrors (KB21); 300 members (KB9); false accusations (HS1) | 32 | **Not played,** since we had no such machine. [The comparison](results/beside-e9cccf82.md) has the first one's load, with TypeScript clients added. |
