@@ -11,7 +11,7 @@
 A scenario already has readers, waiters, organisers and a judge for gaps and wrong answers. So only the users' commands are new. They are a shell script, since they are what a user types.
 Each data folder is copied between the stop and the start, and audited later. Otherwise peers would mend whatever the new program could not read, and nobody would know.
 
-## The runs
+## The first runs
 All were at `68920fde`'s product, on four cores that other work shared. No answer was wrong in any.
 
 | run | members | outcome |
@@ -28,6 +28,18 @@ The product of `cef68ca0` then took over that run's folders, and passed the user
 
 The receipts differed only in a certificate of the stamp, which [the registry](../docs/REGISTRY.md) allows. So that check was wrong. It now verifies both receipts, and compares all their other bytes.
 No limit was changed for the other failures. Give the run cores of its own.
+
+## On the final product
+Both sizes **passed,** at `a698c894`, whose product is that of `cef68ca0`. Each ran once, on a virtual machine of 8 cores that were never full. There was no halt and no wrong answer, and all that the release had stored opened.
+
+    lab/scripts/upgrade.sh --members N
+
+| members | minutes | rounds; draws | reads, in millions | longest gap | worst lag: member; mirror | an upgraded member served again | 64 postmarks, at most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 31 | 22 | 642; 134 | 1.5 | 2.02 s | 0.02; 0.04 s | 1.8 s | 46 ms |
+| 61 | 30 | 883; 149 | 2.3 | 2.04 s | 0.08; 0.13 s | 1.6 s | 81 ms |
+
+Here the script's last command was run on programs that were built beforehand. Early shares were opening rounds within 3.6 s of the last member's voting again. **120 members were not played,** since they need a larger machine.
 
 ## A second reading of the replaced check
 A model that had not written `1f499336` read it.

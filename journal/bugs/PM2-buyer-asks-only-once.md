@@ -4,6 +4,7 @@
 
 **How it shows.** While all of a buyer's mirrors restart, `Accept` fails with `ErrUnavailable`, though they may be back before the ticket closes.
 [Two runs](../the-whole-target.md#the-tickets-that-failed) that crashed all 40 mirrors lost 48 of 452,592 tickets, and the first error at each machine was this one. No verdict is wrong, and the buyer may call again until the ticket closes.
+[Two more](../the-whole-target.md#on-the-final-product), on the final product, lost 312 of 452,473.
 
 **Cause.** `Accept` needs a current, confirmed round, and asks for it once. A restarted mirror answers 503 until it has caught up, and `Latest` ends as soon as all have refused.
 In the test the mirror refuses for only 0.1 s, and the buyer gives up at once, with 2.7 s left. `Find` asks in the same way before the ticket's round. By reading, so does TypeScript's checker.

@@ -1,7 +1,7 @@
 # 100,000 rounds against 39 colluders of 120
 
 Over 100,000 real rounds, the bit that 39 colluders of 120 wanted was 1 with frequency **0.4989** (95% interval 0.4958 to 0.5020). The promise is 0.5 ± 0.005.
-The run was made once, at commit `6a858c2a`, by [a plan that was committed beforehand](../bias-side-by-side.md).
+The run was made once, at commit `6a858c2a`, by [a plan that was committed beforehand](../bias-side-by-side.md). [A second run](../bias-with-early-shares.md#the-run) attacked the final product, with its early shares.
 
 **It was 32 networks side by side, with 3,125 rounds each, at a period of 400 ms.** Each had its own keys, and ran its 81 honest members and the coalition on one virtual machine of 8 cores.
 The machines differed in speed. All ended within 25 minutes, and none was dropped, resumed or run again.
