@@ -42,6 +42,9 @@ It took 28 minutes, and found two faults that the small run could not have, or o
 
 So a machine that is a third slower would not end within 90 minutes. `live` waits for `web`, since both build the TypeScript client, and the last 12 minutes leave over half of the cores idle.
 
+## On the final product
+At `3c43fcbb` the small run passed whole, in 58 minutes, with a warm cache and a host that took nothing. The stages were the same but for the package's checks and a fourth control, so the ten minutes gained are probably the machine's.
+
 ## What it leaves out, on the final product
 
 At `3c43fcbb`, each part had a virtual machine of 8 EPYC cores to itself, with nothing compiled beforehand. Each was played once, and **all passed.**

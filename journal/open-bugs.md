@@ -27,7 +27,7 @@ This table has all of them, worst first, with the promises that each breaks. [Th
 | [WA1](bugs/WA1-restarted-relay-is-an-emptied-mirror.md) | If fewer than 40 members stay up, or than 81 during a handover's vote, and the others list only relays in `restore-from`, the beacon halts until operators add a mirror. | P24 |
 | [UG2](bugs/UG2-upgrade-with-a-mirror-that-saw-no-decision.md) | If all members are upgraded from `e9cccf82` at once while a block is overdue, a mirror that was set up or copied since it fell due holds up all who list it, until their operators waive the guard. | P24 |
 | [KB11](bugs/KB11-flood-slows-heights.md) | On crowded cores, a flood makes blocks come more slowly than they are used, until rounds are late. | P21, P94 |
-| [KB10](bugs/KB10-crowded-cores-at-120.md) | On crowded cores, a change of members or a chain's start can put rounds over 5 s apart. | P20 |
+| [KB10](bugs/KB10-crowded-cores-at-120.md) | On crowded cores, a change of members or a chain's start can put rounds over 5 s apart. Replacing all 120 on 8 cores left a gap of 100 s. | P20 |
 | [SD1](bugs/SD1-colluders-beside-a-slow-disk.md) | If every quorum needs a slow disk, colluders who propose in a row can make rounds late. With syncs of 2 s, that takes about 20 of them. | P21, P94 |
 | [HS1](bugs/HS1-head-start-stays-off-after-a-restart.md) | After a restart, 39 colluders can keep the head start off for over 40 s. Rounds then open as they would without it. | |
 | [KB9](bugs/KB9-three-hundred-starve.md) | With a tenth of a core each, 300 members under attack opened no round. | P95 |

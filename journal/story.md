@@ -104,5 +104,6 @@ A registered draw takes seven minutes. Shorter blocks fell behind under attack, 
 A ticket already names its plan and its round, so nothing is left to decide: a quorum need only [sign that it saw the batch in time](postmarks.md). That takes [nine seconds](postmarks-in-five-regions.md), also against 39 colluders, and no server stores anything.
 
 ## What is still open
+When [the whole target at last ran at once](the-whole-target.md), no answer was wrong, but lag missed its target, and buyers refused tickets while mirrors restarted. No smaller run had shown that.
 Nobody outside the project has audited it. Several targets for speed [are missed](../docs/RESULTS.md), [a few bugs](../README.md#known-issues) are open, and
 [the fixes of the others](what-the-fixes-cost.md) often cost time. The product also [grew past the size that we set](less-to-read.md). Wherever we had to choose between a late answer and a wrong one, we chose the late one.
